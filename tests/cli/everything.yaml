@@ -49,5 +49,5 @@ workloads:
     parallel: [{tp: 4, pp: 2}, {tp: 4, pp: 2, schedule: dualpipe, order: [tp, pp, dp]}]
     global_batch: 64
 measured:
-  - {design: fat-tree@twin, gpus: 32, global_batch: 32, step_s: 0.2}
+  - {design: fat-tree@twin, gpus: 32, global_batch: 32, step_s: 0.2, parallel: {schedule: 1f1b, order: [tp, dp, pp]}}
 search: {evaluations: 60}

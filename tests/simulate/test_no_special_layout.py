@@ -17,7 +17,8 @@ from fabricsearch.service.server.calibrating import calibrated, parse_new
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.survival import fails_over
 from fabricsearch.simulate.workload.memory import memory_notes
-from tests.cli.support import small
+from tests.cli.support import command as command
+from tests.cli.support import small, write_campaign
 from tests.simulate.test_layouts import DENSE, JOB, LAYOUTS, PHASES, read, screened
 
 TWINS = [{"ep": 8}, {"ep": 8, "order": ["dp", "tp", "pp"]}]
@@ -109,3 +110,20 @@ def test_a_layout_that_cannot_fit_is_left_out_however_fast_it_is():
     [note] = memory_notes(tight)
     assert "cannot run as tp 8, dp 8" in note and "left out" in note
     assert changes_to_scores(roomy, tight) == ["cluster.gpu_memory_gb"]
+
+
+@pytest.mark.parametrize("verb", [["evaluate"], ["evaluate", "--json"], ["explain", "--json"]])
+def test_a_wiring_is_not_scored_in_silence_in_a_layout_that_may_not_fit(command, tmp_path, verb):
+    job = LARGE | {"gpus": 16, "parallel": [WHOLE, {"tp": 4}], "global_batch": 8}
+    file = small(cluster={"gpus": 16, "gpu": "h100"}, workloads=[job])
+    outcome = command(*verb, write_campaign(tmp_path / "c.json", file), "fat-tree")
+    assert outcome.status == 0 and "moe may not run as tp 8" in outcome.out + outcome.err
+
+
+def test_layouts_are_compared_for_the_same_work_in_every_phase():
+    phases = [{"gpus": 96}, {"gpus": 128, "months": 12}]
+    job = DENSE | {"parallel": [{"tp": 8, "pp": 8}, {"tp": 8}], "global_batch": 256}
+    choices = with_each_choice(read(job, gpus=128, phases=phases))
+    one, other = (phase_campaigns(each)[0].workloads[0] for each in choices)
+    assert (one.gpus, other.gpus) == (64, 96)
+    assert one.global_batch == other.global_batch == 192

@@ -107,10 +107,14 @@ def _fitted(
     sizes: Iterable[AnyWorkload]
     if isinstance(workload, Mix):
         return workload
-    if isinstance(workload, Workload) and workload.other_layouts:
-        each = [_fitted(own, final_gpus, cluster, must_shrink) for own in workload.in_each_layout()]
-        jobs = [job for job in each if isinstance(job, Workload)]
-        return _largest(jobs) if all(each) else None
+    if isinstance(workload, Workload) and len(workload.rivals) > 1:
+        alone = {each: workload.alone_in(each) for each in workload.rivals}
+        fitted = {n: _fitted(job, final_gpus, cluster, must_shrink) for n, job in alone.items()}
+        jobs = {layout: job for layout, job in fitted.items() if isinstance(job, Workload)}
+        if len(jobs) < len(fitted):
+            return None
+        batch = max(job.global_batch for job in jobs.values())
+        return _largest([_with_batch(jobs[each], batch, cluster) for each in workload.layouts])
     if isinstance(workload, Workload):
         most_gpus = workload.gpus * cluster.gpus // final_gpus
         sizes = _smaller(workload, most_gpus, cluster)
@@ -118,6 +122,15 @@ def _fitted(
         sizes = workload, workload.scaled(cluster, final_gpus)
     sizes = islice(sizes, must_shrink, None)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
+
+
+def _with_batch(job: Workload, batch: int, cluster: Cluster) -> Workload:
+    """A layout that leaves more GPUs idle than its rivals must still do as much work as they."""
+    unit = job.parallel.dp * job.micro_batch * job.parallel.ways
+    if (nearest := round(batch / unit) * unit) <= job.global_batch or batch == job.global_batch:
+        return job
+    busier = derive_job(job.varied(global_batch=min(nearest, MAX_COUNT)), job.gpus)
+    return job if any(check_workload(0, busier, cluster)) else busier
 
 
 def _largest(jobs: list[Workload]) -> Workload:

@@ -259,6 +259,7 @@ class Workload(BaseWorkload):
     """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
     deepep_flows: Annotated[int, Field(ge=0, le=512)] = 64
     """The same from a GPU to each other server of its experts, by deepep. 0 uses flows_per_pair."""
+    _rivals: tuple[Parallel, ...] = PrivateAttr(())
 
     @property
     def layouts(self) -> tuple[Parallel, ...]:
@@ -286,8 +287,19 @@ class Workload(BaseWorkload):
         """The job once for each of its layouts, with no others."""
         if not self.other_layouts:
             return [self]
-        alone = (self.varied(parallel=each) for each in self.layouts)
-        return [each.with_derived(gpus=self.gpus, model=self.model) for each in alone]
+        jobs = [self.alone_in(each) for each in self.layouts]
+        for job in jobs:
+            job._rivals = self.layouts
+        return jobs
+
+    def alone_in(self, layout: Parallel) -> Self:
+        """The job as it would be if it listed only this one of its layouts."""
+        return self.varied(parallel=layout).with_derived(gpus=self.gpus, model=self.model)
+
+    @property
+    def rivals(self) -> tuple[Parallel, ...]:
+        """The layouts of its list, also once it has been taken in one of them."""
+        return self._rivals or self.layouts
 
     def with_layouts(self, layouts: Iterable[Parallel]) -> Self:
         """With these, which follow from what is stated."""

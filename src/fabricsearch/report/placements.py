@@ -10,6 +10,7 @@ from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.scores import over_workloads, placement_shares, steps_by_placement
+from fabricsearch.simulate.workload.memory import memory_notes
 
 _NOTICEABLE = 0.001
 """A placement that lengthens no workload's step by this share is as fast as the packed one."""
@@ -63,7 +64,8 @@ def placement_section(result: Result, campaign: Campaign) -> Section:
     ]
     table = Table(["Step", *result.workloads], rows)
     opening = f"By {result.stage} scores. {weights_sentence(cluster)}"
-    return Section("Placements", [opening, *pick_notes(result, campaign)], table)
+    notes = *pick_notes(result, campaign), *memory_notes(campaign)
+    return Section("Placements", [opening, *notes], table)
 
 
 def _steps_s(result: Result, campaign: Campaign) -> dict[Placement, list[float]]:

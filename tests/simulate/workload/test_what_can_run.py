@@ -10,6 +10,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.layouts import in_each_layout
 from fabricsearch.service.server.calibrating import parse_new
 from fabricsearch.simulate.workload.costs import model_weights
+from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.memory import GB, fullest, stage_memory
 from fabricsearch.simulate.workload.parallelism.experts import busiest_message
 from fabricsearch.simulate.workload.summary import summarize
@@ -113,6 +114,21 @@ def test_no_token_goes_twice_to_a_server_or_an_expert():
         tokens = job.micro_batches * 2048 / (own.tp * own.cp)
         most = runs * tokens * 2048 * 2 * copies
         assert summarize(job, cluster).fabric_bytes.get("all_to_all", 0) <= most * (1 + 1e-9)
+
+
+@open_bug("uneven-experts-overload-shared-links")
+def test_uneven_experts_add_nothing_to_the_bytes_of_a_whole_all_to_all():
+    def whole_bytes(imbalance):
+        job = {"model": MODEL | EXPERTS, "parallel": {"ep": 64}, "global_batch": 64}
+        job |= {"dispatcher": "alltoall", "expert_imbalance": imbalance}
+        campaign = small_campaign(64, job)
+        sent = place_job(campaign.workloads[0], campaign.cluster).collective("all_to_all")
+        return sum(
+            steps * one.senders.shape[1] * one.receivers.shape[1] * one.message_bytes.sum()
+            for one, steps in sent.rounds
+        )
+
+    assert whole_bytes(4) == pytest.approx(whole_bytes(1))
 
 
 @pytest.mark.parametrize("imbalance", [1, 2, 8, 16])

@@ -65,6 +65,10 @@ def evaluate(
 ) -> None:
     """Score one wiring, with its breakdown and path lengths, or try an outage of it."""
     question, wanted, settled, holder, saved = _open_ordered(design, *open_campaign(campaign))
+    from fabricsearch.simulate.workload.memory import memory_notes
+
+    for warning in memory_notes(question):
+        note(warning)
     if down:
         from fabricsearch.cli.local.forked import in_forks
         from fabricsearch.report.outage_sections import outage_section
