@@ -4,16 +4,20 @@ import asyncio
 import contextlib
 import json
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import aiohttp
 import pytest
 
+from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.token_records import StoredToken, Token
 from fabricsearch.service.server import hub
 from fabricsearch.service.server.api import token_routes, tokens
 from fabricsearch.service.server.api.tokens import Grant, Tokens
 from fabricsearch.service.wire.protocol import Hold, Need, ServerFrame, Submit
-from fabricsearch.store.base import StoreFull, Transaction, Unavailable
+from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable
 from tests.service.api import test_failures
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import session as session
@@ -62,6 +66,55 @@ async def test_a_token_that_is_revoked_just_before_its_commit_changes_nothing(
     wanted = {"team": "t", "role": "admin"}
     response = await session.post("/v1/tokens", json=wanted, headers=bearer(leaked["secret"]))
     assert (response.status, await Tokens(store, {}).all()) == (401, [])
+
+
+async def make_viewer(session, maker):
+    return await session.post("/v1/tokens", json={}, headers=bearer(maker["secret"]))
+
+
+async def test_a_team_s_token_takes_its_viewers_with_it_even_one_made_meanwhile(
+    session, store, monkeypatch
+):
+    leaked, other, of_admin = [await create(session, role) for role in ("team", "team", "viewer")]
+    made, kept = [await (await make_viewer(session, each)).json() for each in (leaked, other)]
+    commit = store.commit
+
+    async def make_one_more_first(transaction):
+        if Span(layout.token(leaked["id"])) in transaction.deletes:
+            assert (await make_viewer(session, leaked)).ok
+        return await commit(transaction)
+
+    monkeypatch.setattr(store, "commit", make_one_more_first)
+    assert (await session.delete(f"/v1/tokens/{leaked['id']}")).status == 204
+    assert (await session.get("/v1/whoami", headers=bearer(made["secret"]))).status == 401
+    left = [token.id for token in await Tokens(store, {}).all()]
+    assert left == [each["id"] for each in (other, of_admin, kept)]
+
+
+async def test_viewers_that_name_no_maker_end_with_any_team_token_of_their_time(session, store):
+    def of_0_8_0(name, role, team):
+        token = Token(id=name, role=role, team=team, note="", created_at=1.0)
+        return layout.token(name), StoredToken(1, name, token).sealed()
+
+    async def left_by(token_id):
+        assert (await session.delete(f"/v1/tokens/{token_id}")).status == 204
+        return {token.id for token in await Tokens(store, {}).all()}
+
+    await store.commit(Transaction(puts=[of_0_8_0("a", "team", "t"), of_0_8_0("b", "viewer", "u")]))
+    for number in range(150):
+        await store.commit(Transaction(puts=[of_0_8_0(f"v{number}", "viewer", "t")]))
+    later, viewer = await create(session, "team"), await create(session, "viewer")
+    assert len(await left_by(later["id"])) == 153
+    assert await left_by("a") == {"b", viewer["id"]}
+
+
+async def test_requests_that_come_together_keep_the_limit_on_viewers(store):
+    servers, viewer = [Tokens(store, {}) for _ in range(3)], Grant("viewer", "t")
+    creating = (server.create(viewer, most=5) for server in servers * 6)
+    outcomes = await asyncio.gather(*creating, return_exceptions=True)
+    assert Counter(map(type, outcomes)) == {Token: 5, Conflict: 13}
+    repeats = await asyncio.gather(*(each.create(viewer, "", "seed", 6) for each in servers))
+    assert len(set(repeats)) == 1 and len(await servers[0].all()) == 6
 
 
 async def test_a_body_that_comes_after_the_revocation_is_refused(store):

@@ -132,6 +132,7 @@ async def make_every_kind_of_write(world):
     world.servers.pop("short-lived").kill()
     await users.administrator(world)
     await users.revoke_a_first_token(api._store)
+    await users.revoke_a_maker(api._store)
     await api.cancel(None, campaign, "too late")
     await users.propose_a_saved_wiring(world, campaign)
     for for_s in (600, 0, 600, 1e-6):

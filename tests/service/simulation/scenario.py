@@ -97,6 +97,7 @@ async def _live_through(world, faulty):
                     await endings.wait_to_be_repacked(world, kept[1])
                     await checks.check_results(world, kept[1])
                     checks.check_summaries(world, kept[1], users.CABLE_LISTS)
+            await world.call(lambda api: users.revoke_a_maker(api._store))
 
 
 async def _check_the_calm(world, kept, faulty):

@@ -142,7 +142,7 @@ def read_lanes_at_different_revisions(patch):
 
 
 def create_without_a_ratchet(patch):
-    patch.setattr(Ratchet, "landed", lambda self, transaction: landed(self._store, transaction))
+    patch.setattr(Ratchet, "landed", lambda self, made, *_: landed(self._store, made))
 
 
 def skip_lost_repricings(patch):

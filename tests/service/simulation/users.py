@@ -92,6 +92,13 @@ async def revoke_a_first_token(store):
     require(all(token.id != "f" * 16 for token in await tokens.all()), "private")
 
 
+async def revoke_a_maker(store):
+    maker = await (tokens := Tokens(store, {})).create(Grant("team", "makers"))
+    viewer = await tokens.create(Grant("viewer", "makers"), ends_with=maker.id)
+    await tokens.revoke(maker.id)
+    require(not await tokens.grant(viewer.secret), "private", "a viewer outlasts its maker")
+
+
 async def grant_of(world, secret):
     return await _with_tokens(world, lambda tokens: tokens.grant(secret))
 

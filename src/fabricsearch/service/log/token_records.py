@@ -32,6 +32,8 @@ class StoredToken(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields
     token: Token
     checksum: int | None = None
     """The CRC-32 of the record without it. Releases up to 0.4.0 wrote none."""
+    ends_with: str | None = None
+    """The id of the team's token that made it, or empty. Releases up to 0.8.0 did not say."""
 
     def sealed(self) -> bytes:
         checksum = zlib.crc32(msgspec.json.encode(replace(self, checksum=None)))

@@ -77,10 +77,17 @@ class Ratchet:
         self._key = layout.named(layout.RATCHETS, name)
         self._turn = asyncio.Lock()
 
-    async def landed(self, transaction: Transaction) -> bool:
-        """As the function. Also False if another commit of this name came between."""
+    async def landed(
+        self, transaction: Transaction, is_allowed: Callable[[], Awaitable[bool]] | None = None
+    ) -> bool:
+        """As the function. Also False if another commit of this name came between.
+
+        None can come between `is_allowed` and the commit, so it may count what they create.
+        """
         async with self._turn:
             revision, [found] = await self._store.read(Span(self._key))
+            if is_allowed and not await is_allowed():
+                return False
             guards = [*transaction.guards, unchanged(self._key, found)]
             puts = [*transaction.puts, (self._key, encode(str(revision)))]
             return await landed(self._store, Transaction(guards, puts, transaction.deletes))

@@ -1,10 +1,12 @@
 """Operations on tokens."""
 
 import asyncio
+from functools import partial
 
 from aiohttp import web
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.credentials import ID_DIGITS, token_hash
 from fabricsearch.service.log.token_records import Token
 from fabricsearch.service.server.api.call import Call, reply, secret_of
 from fabricsearch.service.server.api.operations import ONCE, Operation
@@ -40,8 +42,10 @@ async def create_token(call: Call) -> web.Response:
     if only_teams and (role != "worker" or "" in only_teams):
         raise InputError("Only a worker's token can be limited to teams, and none may be blank.")
     seed = call.idempotency_key and f"{secret_of(call.request)} {call.idempotency_key}"
-    grant, most = Grant(role, team, only_teams), None if is_admin else MOST_VIEWERS
-    return reply(await call.backend.tokens.create(grant, wanted.note, seed, most))
+    create = partial(call.backend.tokens.create, Grant(role, team, only_teams), wanted.note, seed)
+    if is_admin:  # What it makes outlasts it, or it could not be replaced by the next.
+        return reply(await create())
+    return reply(await create(MOST_VIEWERS, token_hash(secret_of(call.request))[:ID_DIGITS]))
 
 
 async def _managed(call: Call) -> list[Token]:
@@ -50,7 +54,10 @@ async def _managed(call: Call) -> list[Token]:
 
 
 async def revoke_token(call: Call) -> web.Response:
-    """Revoke a token, on every server at once. A team can revoke only its own viewers'."""
+    """Revoke a token, on every server at once. A team can revoke only its own viewers'.
+
+    Revoking a team's token also revokes the viewers' tokens that it made.
+    """
     if call.grant.role != "admin" and all(each.id != call.id for each in await _managed(call)):
         raise web.HTTPNotFound(text=f"There is no token {call.id}.")
     token = await call.backend.tokens.revoke(call.id)

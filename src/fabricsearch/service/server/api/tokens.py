@@ -125,37 +125,66 @@ class Tokens:
             await until_answered(partial(self._store.commit, enrolling))
 
     async def create(
-        self, grant: Grant, note: str = "", seed: str | None = None, most: int | None = None
+        self,
+        grant: Grant,
+        note: str = "",
+        seed: str | None = None,
+        most: int | None = None,
+        ends_with: str = "",
     ) -> Token:
         """A new token, with its secret. A `seed` is not stored, and gives the same one again.
 
-        Raises Conflict if the team has the `most` tokens of that role already.
+        Raises Conflict if the team has the `most` tokens of that role already. Revoking the token
+        with the id `ends_with` revokes this one too.
         """
         place = layout.request("", seed) if seed else None
         kind = grant.role, grant.team
         asked = hashlib.sha256(msgspec.json.encode((grant, note))).digest()
+
+        async def has_room() -> bool:
+            return not most or [(t.role, t.team) for t in await self.all()].count(kind) < most
+
+        is_full = False
         while True:  # All servers share the ratchet, so another may come between.
             if seed and place and (found := (await self._store.read(Span(place))).spans[0]):
                 return await self._created_before(found[0], seed, asked)
-            if most and [(t.role, t.team) for t in await self.all()].count(kind) >= most:
+            if is_full:  # And not by a repeat of this request.
                 raise Conflict(f"The team has {most} {grant.role}s' tokens. Revoke one first.")
             salt = secrets.token_hex(32)
             secret = _derived(seed, salt) if seed else new_secret()
             digest = token_hash(secret)
             token = _token(digest, grant, note, timestamp())
-            puts = [(layout.token(token.id), StoredToken(1, digest, token).sealed())]
+            puts = [
+                (layout.token(token.id), StoredToken(1, digest, token, None, ends_with).sealed())
+            ]
             puts += [(place, encode((salt, asked)))] if place else []
-            if await self._creating.landed(
-                Transaction([Guard(place, None)] if place else [], puts)
-            ):
+            creating = Transaction([Guard(place, None)] if place else [], puts)
+            if await self._creating.landed(creating, has_room):
                 return msgspec.structs.replace(token, secret=secret)
+            is_full = not await has_room()
 
     async def all(self) -> list[Token]:
         """Every token, oldest first. A damaged one shows its id, to revoke it by."""
         return [token for token, _ in await self._all()]
 
     async def revoke(self, token_id: str) -> Token | None:
-        """The token, if there was one."""
+        """The token, if there was one. Those that end with it are revoked too, even on a repeat.
+
+        They go first, while the token's record still tells which of 0.8.0's it could have made.
+        It may make more meanwhile, and a guard against that would let a thief put this off.
+        """
+        await self._revoke_what_ends_with(token_id)
+        token = await self._revoke(token_id)
+        await self._revoke_what_ends_with(token_id)
+        return token
+
+    async def _revoke_what_ends_with(self, token_id: str) -> None:
+        [entries] = (await self._store.read(prefix(layout.TOKENS))).spans
+        spans = [Span(layout.token(each.id)) for each in _ending_with(token_id, entries)]
+        for start in range(0, len(spans), MAX_OPERATIONS):
+            await landed(self._store, Transaction(deletes=spans[start : start + MAX_OPERATIONS]))
+
+    async def _revoke(self, token_id: str) -> Token | None:
         token, is_full = None, False
         while True:
             tokens = {token.id: (token, guard) for token, guard in await self._all()}
@@ -244,6 +273,18 @@ class _FirstKeys(NamedTuple):
     def of(cls, digest: str) -> "_FirstKeys":
         key = layout.named(layout.WITHDRAWN, digest[:ID_DIGITS])
         return cls(key, key + b".enrolled", key + b".valid")
+
+
+def _ending_with(token_id: str, entries: list[Entry]) -> list[Token]:
+    """Up to 0.8.0 no maker was noted, so any team's token of that time may have made a viewer's."""
+    known = []
+    for entry in entries:
+        with contextlib.suppress(Damaged):
+            known.append(token_in(entry))
+    old = [each.token for each in known if each.ends_with is None]
+    could_make = {("viewer", t.team) for t in old if (t.id, t.role) == (token_id, "team")}
+    named = [each.token for each in known if token_id and each.ends_with == token_id]
+    return named + [token for token in old if (token.role, token.team) in could_make]
 
 
 def _unrevoked(digest: str) -> Guard:
