@@ -65,4 +65,6 @@ Ten teams' record kept every promise through nine faults, in its first run. All 
 
 ## Not done
 
-Ended campaigns do not move to files. The record's cuts are made by the standbys' settings, and not by dropping packets.
+Ended campaigns do not move to files.
+
+The barrier has since been [held against PostgreSQL's source](what-counts-as-a-standby.md), and writes [only to the log](bugs/a-database-that-could-not-write-stopped-reads.md).

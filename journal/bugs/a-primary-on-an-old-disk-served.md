@@ -9,6 +9,6 @@ With only a standby that had diverged from a promoted one, 2 of 242 requests wer
 
 **Fix.** A standby counts only if it was sent the position and has replayed something since it connected. Nothing is written while a standby is ahead, and a restarted primary is held against the other hosts. [The design](../what-counts-as-a-standby.md) has the options.
 
-**Tests.** `test_a_primary_on_an_old_disk_gives_no_answer` and the five after it in `tests/store/test_postgres.py`, and the old disk in `tests/faults/test_on_postgres.py`.
+**Tests.** `test_a_primary_on_an_old_disk_gives_no_answer` and the five after it in `tests/store/test_postgres.py`, and the old disk in `tests/faults/postgres_hosts.py`.
 
 **Cost.** A new server waits while replay is paused on all standbys, and `pg_receivewal` is no longer a copy. After a restart of the primary, a listed host that is silent delays the first answer by 5 s.

@@ -11,3 +11,5 @@ Found by a model acting as a tester of 0.8.0. `/healthz` gave a caller with no t
 **Test.** `test_why_the_database_refuses_is_logged_and_not_told` in `tests/store/test_postgres.py`.
 
 **Cost.** None.
+
+Nodes' 503s were left as they are. They can name a node and its port, but no role or other system.

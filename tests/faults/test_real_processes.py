@@ -11,10 +11,11 @@ import pytest
 from faults.checker import violations
 from faults.history import History
 from faults.needs import lacking
-from faults.network import can_isolate
+from faults.network import can_isolate, isolated
 from faults.record import FinalLog, Listing, Stall, Status, read_record
 from faults.rig import HARNESS
-from faults.scenarios import SCENARIOS
+from faults.scenarios import SCENARIOS, lossy_network, slow_disks
+from tests.store.postgres_cluster import programs
 
 HERE = Path(__file__).parent
 MOST_RUNS = 5
@@ -114,6 +115,15 @@ def test_histories_with_real_agents_keep_the_promises_and_each_planted_lie_is_ca
     outcome = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
     assert_kept(outcome, tmp_path)
     assert "lies were caught" in outcome.stdout
+
+
+def test_promises_are_kept_on_postgres_with_real_agents(tmp_path):
+    programs()
+    if need := lacking([slow_disks, lossy_network]):
+        pytest.skip(need)
+    command = [*isolated(), sys.executable, "-m", "tests.faults.postgres_hosts", tmp_path]
+    outcome = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
+    assert_kept(outcome, tmp_path)
 
 
 def assert_kept(outcome, folder):

@@ -26,7 +26,7 @@ _USER = "nobody" if os.geteuid() == 0 else None
 """PostgreSQL refuses to run as root."""
 
 
-def _programs():
+def programs():
     found = [
         path
         for root in (_UNPACKED, Path("/"))
@@ -42,9 +42,10 @@ def free_port():
         return listener.getsockname()[1]
 
 
-def url_of(*ports):
-    hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
-    return f"postgresql://service:{PASSWORD}@{hosts}/fabric"
+def url_of(*ports, hosts=None):
+    places = zip(hosts or ["127.0.0.1"] * len(ports), ports, strict=True)
+    listed = ",".join(f"{host}:{port}" for host, port in places)
+    return f"postgresql://service:{PASSWORD}@{listed}/fabric"
 
 
 @contextlib.asynccontextmanager
@@ -75,21 +76,25 @@ async def proxy(leads_to, passes=lambda data: data):
 
 
 class PostgresCluster:
-    """Each commit waits for any one standby. The service's role may also see their state."""
+    """Each commit waits for any one standby. The service's role may also see their state.
 
-    def __init__(self, standbys=2, settings=""):
-        self._programs, self.folder = _programs(), Path(tempfile.mkdtemp(prefix="postgres-"))
-        if _USER:
-            shutil.chown(self.folder, _USER)
+    With the fault harness's `network`, each runs on one of its first hosts.
+    """
+
+    def __init__(self, standbys=2, settings="", network=None):
+        self._programs, self.folder = programs(), Path(tempfile.mkdtemp(prefix="postgres-"))
+        self._network, self._user = network, None if network else _USER
+        if self._user:
+            shutil.chown(self.folder, self._user)
+        self.hosts = network.hosts[: 1 + standbys] if network else ["127.0.0.1"] * (1 + standbys)
         self.ports = [free_port() for _ in range(1 + standbys)]
         self.processes, self.primary = {}, 0
         self._run("initdb", "--no-sync", "--username=admin", "--auth=trust", self._data(0))
         (self._data(0) / "pg_hba.conf").write_text(
-            "host all,replication admin 127.0.0.1/32 trust\n"
-            "host all all 127.0.0.1/32 scram-sha-256\n"
+            "host all,replication admin all trust\nhost all all all scram-sha-256\n"
         )
         with (self._data(0) / "postgresql.conf").open("a") as file:
-            file.write("listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\n")
+            file.write("unix_socket_directories = ''\n")
             file.write(f"wal_keep_size = 1GB\nwal_retrieve_retry_interval = 100ms\n{settings}\n")
         self.start(0)
         self.sql(f"CREATE ROLE service LOGIN PASSWORD '{PASSWORD}' IN ROLE pg_read_all_stats")
@@ -101,7 +106,7 @@ class PostgresCluster:
 
     @property
     def url(self):
-        return url_of(*self.ports)
+        return url_of(*self.ports, hosts=self.hosts)
 
     @contextlib.asynccontextmanager
     async def store(self, storage="standby", url=None):
@@ -120,9 +125,8 @@ class PostgresCluster:
             thread.submit(asyncio.run, create()).result()
 
     def connect(self, number=None, database="postgres"):
-        port = self.ports[self.primary if number is None else number]
-        settings = {"host": "127.0.0.1", "port": port, "user": "admin", "dbname": database}
-        return psycopg.connect(autocommit=True, client_encoding="utf8", **settings)
+        place = self._source(self.primary if number is None else number)
+        return psycopg.connect(place, dbname=database, autocommit=True, client_encoding="utf8")
 
     def sql(self, query, number=None, database="postgres"):
         with self.connect(number, database) as connection:
@@ -135,10 +139,11 @@ class PostgresCluster:
         until(lambda: self.sql(f"SHOW {name}", number) == [(value,)])
 
     def start(self, number):
-        command = self._programs / "postgres", "-D", self._data(number), "-p", self.ports[number]
+        place = "-h", self.hosts[number], "-p", self.ports[number]
+        command = self._command(number, "postgres", "-D", self._data(number), *place)
         with (self.folder / f"{number}.log").open("ab") as log:
             self.processes[number] = subprocess.Popen(
-                list(map(str, command)), stdout=log, stderr=log, **self._as_its_user()
+                command, stdout=log, stderr=log, **self._as_its_user()
             )
 
         def answers():
@@ -218,12 +223,21 @@ class PostgresCluster:
             process.wait()
         shutil.rmtree(self.folder)
 
-    def _source(self):
-        return f"host=127.0.0.1 port={self.ports[self.primary]} user=admin"
+    def family(self, number):
+        return [top := psutil.Process(self.processes[number].pid), *top.children()]
+
+    def _source(self, number=None):
+        number = self.primary if number is None else number
+        return f"host={self.hosts[number]} port={self.ports[number]} user=admin"
+
+    def _command(self, number, program, *arguments):
+        """The harness is root in its namespaces, so there PostgreSQL gets another, as nobody."""
+        on_host = self._network.on(self.hosts[number]) if self._network else []
+        prefix = on_host and [*on_host, "unshare", "--map-user=65534"]
+        return list(map(str, (*prefix, self._programs / program, *arguments)))
 
     def _signal(self, number, which):
-        top = psutil.Process(self.processes[number].pid)
-        for process in (family := [top, *top.children()]):
+        for process in (family := self.family(number)):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(which)
         return family
@@ -232,11 +246,11 @@ class PostgresCluster:
         return self.folder / str(number)
 
     def _run(self, program, *arguments):
-        command = list(map(str, (self._programs / program, *arguments)))
+        command = self._command(self.primary, program, *arguments)
         done = subprocess.run(command, capture_output=True, check=False, **self._as_its_user())
         assert not done.returncode, done.stderr
 
     def _as_its_user(self):
         libraries = ":".join(map(str, _UNPACKED.glob("usr/lib/*-linux-gnu")))
         settings = {"LD_LIBRARY_PATH": libraries, "LC_ALL": "C", "PATH": os.defpath}
-        return {"user": _USER, "cwd": self.folder, "env": settings}
+        return {"user": self._user, "cwd": self.folder, "env": settings}

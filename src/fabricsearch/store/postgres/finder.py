@@ -100,7 +100,7 @@ class Finder:
                 opened.remove(session)
                 await session.aclose()
             if isinstance(self._problems[number], Late):
-                limit_s = min(LONGEST_S, 1.5 * limit_s)
+                limit_s = min(LONGEST_S, 2 * limit_s)
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError  # psycopg turns it into the cut's error.
             failed(number)

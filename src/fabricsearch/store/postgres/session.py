@@ -35,6 +35,7 @@ _SETTINGS = """
     SET search_path = fabricsearch; SET synchronous_commit = on; SET client_min_messages = warning;
     SET default_transaction_isolation = 'read committed'; SET enable_seqscan = off; SET jit = off;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET plan_cache_mode = force_generic_plan; SET enable_bitmapscan = off;
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4
 """
 _END_EARLIER = """
@@ -73,6 +74,8 @@ class Session:
         self, database: Database, connection: psycopg.AsyncConnection[Row], standbys: Standbys
     ) -> None:
         self.connection, self.database, self._standbys = connection, database, standbys
+        self.barrier_s = 0.0
+        """How long its last barrier took."""
 
     @classmethod
     async def open(
@@ -127,10 +130,12 @@ class Session:
         A commit can succeed with no standby: if its wait is cancelled, while the setting that names
         them changes, or on the word of one that has diverged. So the copies are counted.
         """
+        began = (loop := asyncio.get_running_loop()).time()
         [(position, *settings)] = await self.rows(_BARRIER)
         for pause_s in _pauses_s():
             needed = self._copies_needed(settings)
             if not needed or self._standbys.copies(await self._reports(), position) >= needed:
+                self.barrier_s = loop.time() - began
                 return
             await asyncio.sleep(pause_s)
             [(_, *settings)] = await self.rows(_BARRIER)  # A new standby must replay something.

@@ -57,7 +57,7 @@ class _Line:
         self._finder, self._history = Finder(database, name), history
         self._calls = dict[_Call, None]()
         self._has_calls = asyncio.Event()
-        self._slowest_s = self._barrier_s = 0.0
+        self._slowest_s = 0.0
         self._session: Session | None = None
         self._problem = ""
         """What has been logged since the last answer."""
@@ -89,6 +89,7 @@ class _Line:
     async def _serve(self) -> None:
         while not self._history.is_lost.is_set():
             session = await self._finder.patiently(self._limit_s())
+            self._slowest_s = max(self._slowest_s, session.barrier_s)
             try:
                 await self._in_time(session, enter_era(session))
                 await self._in_time(session, self._history.check(session))  # Before any commit.
@@ -107,9 +108,9 @@ class _Line:
                 await session.aclose()
             await asyncio.sleep(_AGAIN_S)
 
-    def _batch(self) -> Iterator[_Call]:
+    def _batch(self, barrier_s: float) -> Iterator[_Call]:
         """While barriers are slow, it goes on for as long as one takes, so the queue is short."""
-        until = (loop := asyncio.get_running_loop()).time() + self._barrier_s
+        until = (loop := asyncio.get_running_loop()).time() + barrier_s
         for number, call in enumerate([*self._calls]):
             if self._history.is_lost.is_set() or (number >= _BATCH_CALLS and loop.time() > until):
                 return
@@ -118,21 +119,20 @@ class _Line:
                 yield call
 
     async def _answer(self, session: Session) -> None:
-        loop, begun, outcomes = asyncio.get_running_loop(), [], []
+        begun, outcomes = [], []
         try:
-            for call in self._batch():
+            for call in self._batch(session.barrier_s):
                 begun.append(call)
                 try:
                     outcomes.append((call, await self._in_time(session, call.work(session))))
                 except StoreFull as error:  # The connection is sound, and a deletion may be next.
                     _fail([call], error)
             era = await self._in_time(session, self._history.check(session))
-            began = loop.time()
             await self._in_time(session, session.barrier())
         except Exception as error:
             _fail(begun, Unavailable(_NO_ANSWER) if isinstance(error, Unavailable) else error)
             raise Unavailable(str(error)) from error
-        self._barrier_s, self._problem = loop.time() - began, ""
+        self._problem = ""
         self._slowest_s *= _FORGETTING
         for call, (revision, answer) in outcomes:
             self._history.saw(era, revision)
