@@ -37,7 +37,7 @@ _NEARLY_FREE = 1e-3
 MOST_PROPOSALS = 10
 _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
-_OUTDATED = "an older simulator scored this campaign"
+OUTDATED = "an older simulator scored this campaign"
 _AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
 
 
@@ -64,7 +64,7 @@ class ScoringPlan(NamedTuple):
 
     def standing(self) -> Standing:
         """What users are told of it."""
-        problem = _AT_THE_LIMIT if self.left else _OUTDATED if self.is_outdated else None
+        problem = _AT_THE_LIMIT if self.left else OUTDATED if self.is_outdated else None
         return Standing(
             settled=not self.left and not self.is_outdated,
             stage=self.stage if self.left else None,

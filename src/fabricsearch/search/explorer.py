@@ -291,7 +291,7 @@ class Explorer:
     def want(self, task: Task) -> None:
         """Hand out a task that the search would not ask for by itself, unless it is saved."""
         if self._is_recheck(task):
-            self._rechecks.request(task)
+            self._rechecks.request_again(task)
         elif all(task.design != each.design for each in self._unfinished()):
             self._wanted.append(task)
             self.proposer.claim(task.design)

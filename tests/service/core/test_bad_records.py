@@ -187,6 +187,7 @@ async def test_an_owner_that_keeps_failing_ends_its_campaign_with_the_reason(wor
         assert await is_put_away(world, campaign)
     status = await world.status(campaign)
     assert status.state == "failed" and "unforeseen" in status.message
+    assert "damaged" not in status.message
     await checks.check_results(world, campaign)
     with pytest.raises(Conflict, match="unforeseen"):
         await api_of(world).archive(None, campaign, world.copy_of(campaign))

@@ -66,7 +66,7 @@ def test_carrying_on_raises_no_limit_even_across_a_takeover_but_a_users_extensio
             world.start_server(name)
         status = await world.finished(campaign)
         assert status.budget > 3 * FIRST and 60 <= status.ran_s < 90
-        await api_of(world).extend(None, campaign, status.budget + 1)
+        await api_of(world).extend(None, campaign, 2 * status.budget)
         assert (await world.finished(campaign, 1200)).spent > status.budget
 
     with mock.patch.dict(globals(), SETTLES_AT=10**6):

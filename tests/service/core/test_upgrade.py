@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from fabricsearch import __version__
+from fabricsearch.decision.filters import Question
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import Conflict, OtherRelease
 from fabricsearch.service.common.settings import Settings
@@ -18,12 +19,13 @@ from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server import migrations
 from fabricsearch.service.server.assembly import running
 from fabricsearch.service.server.migrations import Format, check_release, migrate
+from fabricsearch.service.server.standings import note_standing
 from fabricsearch.simulate.result import SIMULATOR, STAGES
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
-from tests.service.simulation import checks
+from tests.service.simulation import checks, users
 from tests.service.simulation.world import campaign_named
 
 
@@ -91,6 +93,18 @@ async def test_an_old_campaign_answers_for_what_it_holds_and_refuses_the_rest(wo
             async with asyncio.timeout(2):
                 await request
     assert (await api.status(None, campaign)).state == "done"
+
+
+@simulated()
+async def test_what_was_settled_before_archiving_is_not_settled_under_a_newer_simulator(world):
+    campaign, api = await put_away(world, 30), api_of(world)
+    standing = await users.settle(api, campaign, Question())
+    await note_standing(api._store, campaign, Question(), standing, [])
+    await api.archive(None, campaign, world.copy_of(campaign))
+    assert (await users.settle(api, campaign, Question())).settled
+    await world.upgrade()
+    standing = await users.settle(api_of(world), campaign, Question())
+    assert not standing.settled and "older simulator" in standing.problem
 
 
 def beat_as_0_5_0(world, beat):

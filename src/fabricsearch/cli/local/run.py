@@ -64,6 +64,7 @@ from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.wire.protocol import Simulators
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, STAGES, Result, Stage
 
+_WRITING = "writing the files"
 _POLL_S = 0.25
 _PATIENCE_S = 2
 _TURN_S = 600
@@ -182,7 +183,11 @@ def finish_rewriting(folder: Path) -> None:
     with locked(folder, _TURN_S):
         if Files(folder).written_status().message == REWRITING:
             note(f"Writing the files of {folder} again, since that was interrupted.")
-            with _reopened(folder, cores := usable_cores()) as finished:
+            stored, cores = check_nothing_lost(folder), usable_cores()
+            if stored and is_older(stored.header.simulators, SIMULATOR):
+                _write_outdated(folder, cores, REWRITING)
+                return
+            with _reopened(folder, cores) as finished:
                 _write_files(finished, folder, cores, REWRITING)
 
 
@@ -268,7 +273,7 @@ def _write_files(
     campaign: Remote,
     folder: Path,
     workers: int,
-    message: str = "writing the files",
+    message: str = _WRITING,
     with_report: bool = True,
     with_bounds: bool = True,
 ) -> Status:
@@ -336,15 +341,18 @@ def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:
 
 def _close_outdated(folder: Path, simulators: Simulators, cores: int) -> None:
     """Refuse to search on, but first write the files of a run that was interrupted."""
-    if (
-        status := Files(folder).written_status()
-    ).active:  # Otherwise its own release can still extend it.
-        prepare_to_write(folder)
-        with local_service(folder / STORE, folder / LOG, workers=0) as service:
-            old = service.client.campaign(status.id)
-            service.persist(lambda: old.wait(patience_s=_PATIENCE_S))
-            _write_files(old, folder, cores)
+    if Files(folder).written_status().active:  # Otherwise its own release can still extend it.
+        _write_outdated(folder, cores)
     _check_simulators(simulators, folder)
+
+
+def _write_outdated(folder: Path, cores: int, message: str = _WRITING) -> None:
+    """Write the files of an earlier release's run, for which nothing is scored."""
+    prepare_to_write(folder)
+    with local_service(folder / STORE, folder / LOG, workers=0) as service:
+        old = service.client.campaign(Files(folder).written_status().id)
+        service.persist(lambda: old.wait(patience_s=_PATIENCE_S))
+        _write_files(old, folder, cores, message)
 
 
 def _simulators_of(campaign: Remote) -> Simulators:

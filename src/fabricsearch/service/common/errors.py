@@ -7,6 +7,8 @@ from fabricsearch.store.base import Unavailable
 
 TRANSIENT = OSError, EOFError, MemoryError, Unavailable
 """Errors of a machine or of the store, which another try may not meet."""
+OWNER_FAILS = "its owner fails at it again and again"
+"""A campaign's notes have this in the place of damage, though its data may be sound."""
 SIGNALLED = "killed its evaluator with"
 """The signal's name follows."""
 _LONGEST_MESSAGE = 10_000

@@ -6,7 +6,7 @@ import re
 
 from msgspec.structs import replace
 
-from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.common.errors import OWNER_FAILS, Damaged
 from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, changed, decode, encode, unchanged
@@ -21,6 +21,11 @@ def campaign_needing(key: bytes) -> str | None:
     """The campaign whose input or results it holds. Nothing can stand in for those."""
     found = _VITAL.fullmatch(key)
     return found[1].decode() if found else None
+
+
+def why_failed(damage: str) -> str:
+    """Put the reason that a campaign's notes give as a clause."""
+    return damage if damage.startswith(OWNER_FAILS) else f"its stored data is damaged: {damage}"
 
 
 async def note_damage(store: Store, campaign: str, error: Exception, *guards: Guard) -> None:
@@ -45,4 +50,4 @@ async def note_damage(store: Store, campaign: str, error: Exception, *guards: Gu
         if puts or assignments:
             ending = Transaction([*guards, *map(unchanged, keys, found)], puts, [Span(keys[3])])
             if await store.commit(ending) is not None:
-                log.warning("campaign %s has failed, as its data is damaged: %s", campaign, error)
+                log.warning("campaign %s has failed, as %s", campaign, why_failed(str(error)))

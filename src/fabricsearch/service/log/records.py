@@ -119,6 +119,12 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     budget: int
     self_extended: int = 0
     """The part of the budget that the search has added itself since a user last set it."""
+    granted: float = 0
+    """See `limits_budget`. This is 0 until a user extends the campaign under 0.9.0 or later."""
+    earlier_budget: int = 0
+    """This is the largest budget that it had before a user's last extension."""
+    is_capped: bool = False
+    """The user has asked it to finish on this budget, so the search adds nothing."""
     stopped_because: str | None = None
     final_position: int | None = None
     finished_at: float | None = None
@@ -134,6 +140,11 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     closed: int = 0
     """The revision just before it was closed. While this is set, it takes no evaluations."""
     closed_for_s: float = 0
+
+    @property
+    def limits_budget(self) -> float:
+        """The minutes and core-hours are as stated, times this over the stated evaluations."""
+        return self.granted or self.budget - self.self_extended
 
 
 def changed(control: Control, **changes: object) -> Control:

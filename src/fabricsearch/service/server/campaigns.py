@@ -40,6 +40,7 @@ from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.server.archiving import Copy, Unfinished, try_archiving
 from fabricsearch.service.server.closings import Closings
 from fabricsearch.service.server.evaluations import UserEvaluations
+from fabricsearch.service.server.extension import check_budget, extended
 from fabricsearch.service.server.reader.index import Wanted
 from fabricsearch.service.server.reader.readers import Readers
 from fabricsearch.service.server.reader.view import Views, read_header
@@ -307,9 +308,9 @@ class Campaigns(Readers):
 
         A cancelled or failed campaign resumes, and may be finished on as little as it has spent.
         """
-        _check_budget(budget)
 
-        async def total(_: Control) -> int:
+        def total(_: Control, spent: int) -> int:
+            check_budget(budget, max(spent, MAX_EVALUATIONS))  # A fault may have taken it past.
             return budget
 
         once = Once(campaign, team or "", idempotency_key, f"extend to {budget}")
@@ -318,10 +319,15 @@ class Campaigns(Readers):
     async def extend_by(
         self, team: str | None, campaign: str, more: int, idempotency_key: str | None = None
     ) -> Status:
-        """Add to the budget, or to what is spent: textbook builds may have passed a small one."""
+        """Add to the budget, or to what is spent: textbook builds may have passed a small one.
 
-        async def total(control: Control) -> int:
-            return max(control.budget, (await self.status(team, campaign)).spent) + more
+        Any budget can be doubled. Beyond the largest, that raises only its minutes and core-hours.
+        """
+
+        def total(control: Control, spent: int) -> int:
+            base = max(control.budget, spent)
+            check_budget(base + more, max(2 * base, MAX_EVALUATIONS))
+            return base + more
 
         # Only a receipt shows whether an unanswered commit has added it.
         key = idempotency_key or f"{self._context.settings.run}-{next(self._requests)}"
@@ -329,34 +335,21 @@ class Campaigns(Readers):
         return await self._extend(team, once, total)
 
     async def _extend(
-        self, team: str | None, once: Once, total: Callable[[Control], Awaitable[int]]
+        self, team: str | None, once: Once, total: Callable[[Control, int], int]
     ) -> Status:
         campaign = once.campaign
         simulators = (await self.header(team, campaign)).simulators
 
-        async def extended(control: Control) -> Control | None:
-            _check_budget(budget := await total(control))
-            if budget == control.budget and control.state in ("running", "done"):
+        async def change(control: Control) -> Control | None:
+            spent = (await self.status(team, campaign)).spent
+            asked = total(control, spent)
+            if asked == control.budget and control.state in ("running", "done"):
                 return None
             if control.archived:
                 raise Archived(campaign)
             if versions.is_outdated(simulators):
                 raise Conflict(versions.refusal(campaign, simulators))
-            if budget < control.budget and control.state in ("running", "done"):
-                raise Conflict(f"campaign {campaign} already has a budget of {control.budget:,}")
-            if budget < control.budget:
-                spent = (await self.status(team, campaign)).spent
-                if budget < spent:
-                    raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
-            now = timestamp()
-            return Control(
-                version=control.version + 1,
-                state="running",
-                budget=budget,
-                idle_s=control.idle_s + max(0, now - (control.finished_at or now)),
-                summary=control.summary,
-                resumed=control.resumed if control.state == "running" else control.version + 1,
-            )
+            return extended(campaign, control, asked, spent, timestamp())
 
         if not await once.is_done(self._store):
             try:
@@ -364,7 +357,7 @@ class Campaigns(Readers):
             except StoreFull:
                 await self.status(team, campaign)  # Making room would not bring back a deleted one.
                 raise
-        return await self._change(team, once, extended)
+        return await self._change(team, once, change)
 
     async def cancel(
         self, team: str | None, campaign: str, idempotency_key: str | None = None
@@ -502,11 +495,6 @@ class Campaigns(Readers):
         if once.key is None:
             return True
         return await landed(self._store, once.with_receipt(Transaction(guards), refusal))
-
-
-def _check_budget(budget: int) -> None:
-    if budget > MAX_EVALUATIONS:
-        raise InputError(f"a campaign's budget is at most {MAX_EVALUATIONS:,} evaluations")
 
 
 def _submission(campaign: str, team: str, idempotency_key: str | None, earlier: str) -> Once:

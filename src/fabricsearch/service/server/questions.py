@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import Question
-from fabricsearch.decision.question import Evidence, ScoringPlan
+from fabricsearch.decision.question import OUTDATED, Evidence, ScoringPlan
 from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.errors import Conflict, Damaged, NoWorker, Revoked
+from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.campaigns import Campaigns
 from fabricsearch.service.server.reuse.own import read_proposals
@@ -173,6 +174,8 @@ class Questions:
         for each in await settled_questions(self._store, campaign):
             is_same = Question.read(**each.question).meaning() == question.meaning()
             if is_same and each.is_of(upto, proposals):
+                if is_outdated((await self._campaigns.header(None, campaign)).simulators):
+                    return replace(each.standing, settled=False, problem=OUTDATED), proposals
                 return each.standing, proposals
         return Standing(settled=False, problem=str(Archived(campaign))), []
 

@@ -35,6 +35,12 @@ class Child(NamedTuple):
     news: tuple[asyncio.StreamReader, asyncio.StreamWriter]
     """From the template."""
 
+    def write(self, data: bytes) -> None:
+        """Raise ConnectionError if the child is known to have died, where uvloop would not."""
+        if self.writer.is_closing():
+            raise ConnectionResetError("a child process has died")
+        self.writer.write(data)
+
     def kill(self) -> None:
         with contextlib.suppress(psutil.NoSuchProcess):
             self.process.kill()
@@ -90,7 +96,10 @@ class Forks:
 
     async def fork(self) -> Child:
         """Raises ConnectionError if the template dies first."""
-        template = psutil.Process(self.start())
+        try:
+            template = psutil.Process(self.start())
+        except psutil.NoSuchProcess:
+            raise ConnectionResetError("a template died as it started") from None
         ours, theirs = zip(socket.socketpair(), socket.socketpair(), strict=True)
         with contextlib.ExitStack() as on_failure:
             for connection in ours:

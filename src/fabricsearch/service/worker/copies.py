@@ -25,7 +25,7 @@ def prepare() -> None:
 @contextlib.asynccontextmanager
 async def _new_copy() -> AsyncIterator[Callable[[bytes], Awaitable[bytes]]]:
     async def answer(body: bytes) -> bytes:
-        child.writer.write(frame(body))
+        child.write(frame(body))
         return msgspec.msgpack.decode(await child.answer(), type=bytes)
 
     child = await _forks().fork()

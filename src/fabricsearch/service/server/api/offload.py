@@ -90,7 +90,7 @@ class Offload:
             self._idle.pop().end()
         child = self._idle.pop() if self._idle else await self._forks.fork()
         try:
-            sent_bytes = _send(child.writer.write, (limits, call))
+            sent_bytes = _send(child.write, (limits, call))
             outcome = await child.answer()
         except EOFError:
             ending, limits = await child.ending(), limits.for_input(sent_bytes)

@@ -128,7 +128,8 @@ class Driver:
             step = Step(
                 now=self._context.clock.now(),
                 budget=self.control.budget,
-                self_extended=self.control.self_extended,
+                limits_budget=self.control.limits_budget,
+                is_capped=self.control.is_capped,
                 version=self.control.version,
                 results=results,
                 messages=self._messages,

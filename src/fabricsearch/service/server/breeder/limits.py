@@ -29,7 +29,7 @@ class SearchLimits:
         self.are_raised = False
         """Set when a budget allows more than the last one, or than earlier owners had used."""
 
-    def count(self, budget: int, ran_s: float, core_s: float) -> tuple[str, float]:
+    def count(self, budget: float, ran_s: float, core_s: float) -> tuple[str, float]:
         """Take this owner's times so far. Returns the nearest limit, and the share of it used."""
         allowed = max(1, budget / self._search.evaluations)
         self.are_raised |= allowed > self._allowed

@@ -131,6 +131,8 @@ class Breeder:
         self._swept_at, self._trust_due_at = 0.0, -math.inf
         self._limits = SearchLimits(explorer.campaign.search, start.limits_used)
         self._limit_share = 0.0
+        self._retried_at: int | None = -1
+        """What was left out is tried again by each breeder, and after each extension."""
         self._opened_at: float | None = None
         """When it had read the log, or gave out work before that. Its minutes count from then."""
         self._paces: deque[tuple[float, int, int, float]] = deque(maxlen=20)
@@ -157,6 +159,8 @@ class Breeder:
         if step.caught_up and not self._caught_up:
             self._is_open = self._caught_up = True
             explorer.caught_up()
+        if self._caught_up and self._retried_at != step.version:
+            self._retried_at = step.version
             for left_out in self._setbacks.left_out:
                 explorer.want(left_out.task())
         if self._caught_up and self._limits.are_raised:
@@ -234,7 +238,7 @@ class Breeder:
         progress, wants_more, cut = None, 0, explorer.cut() if step.wants_cut else None
         if step.wants_progress or stopped_because:
             progress = self._progress(step.now, bool(stopped_because))
-        if stopped_because == "budget" and progress and progress.trust:
+        if stopped_because == "budget" and progress and progress.trust and not step.is_capped:
             wants_more = self._limits.wanted(step.budget, progress.trust)
         return replace(
             outcome,
@@ -282,9 +286,7 @@ class Breeder:
             self._opened_at = step.now
         ran_s = 0 if self._opened_at is None else step.now - self._opened_at
         core_s = sum(self._core_seconds.values())
-        nearest, self._limit_share = self._limits.count(
-            step.budget - step.self_extended, ran_s, core_s
-        )
+        nearest, self._limit_share = self._limits.count(step.limits_budget, ran_s, core_s)
         return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
 
     def _resume(self) -> None:

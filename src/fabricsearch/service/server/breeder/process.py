@@ -28,8 +28,23 @@ from fabricsearch.service.system.json_logs import configure_logging
 _NICENESS = 3
 """Below heartbeats and commits, which replays would starve after an outage. Above evaluators."""
 _STEP_LIMIT_S = 300
-"""Of processor time. The process then ends, and a new breeder takes over."""
+"""A step that takes this much processor time would take it anywhere, so it fails its campaign."""
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
+
+
+class _TooLong(Exception):
+    """A step has reached its limit."""
+
+
+def _limit_the_step() -> None:
+    """No handler can interrupt native code, so the process ends at twice the limit."""
+
+    def give_up(*_: object) -> None:
+        raise _TooLong(f"one step took over {_STEP_LIMIT_S} s of processor time")
+
+    signal.signal(signal.SIGVTALRM, give_up)
+    signal.setitimer(signal.ITIMER_VIRTUAL, _STEP_LIMIT_S)
+    signal.setitimer(signal.ITIMER_PROF, 2 * _STEP_LIMIT_S)
 
 
 def _receive(pipe: BinaryIO, kind: Any) -> Any:
@@ -69,7 +84,7 @@ def _plan(name: str, campaign_json: bytes, inward: BinaryIO, outward: BinaryIO) 
         planner = Planner(Campaign.model_validate_json(campaign_json))
         while True:
             message = _receive(inward, Heard | Brief)
-            signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
+            _limit_the_step()
             if isinstance(message, Brief):
                 outward.write(frame(planner.advise(message)))
                 outward.flush()
@@ -92,11 +107,12 @@ def _breed(start: Start, inward: BinaryIO, outward: BinaryIO) -> None:
     configure_logging(f"breeder of {start.campaign}")
     step = _next_step(inward)
     try:
+        _limit_the_step()
         campaign = Campaign.model_validate_json(start.campaign_json)
         division = Division(start.campaign, start.run)
         breeder = Breeder(start, division.search(campaign, step.budget), division)
         while True:
-            signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
+            _limit_the_step()
             outward.write(frame(_encoded(breeder.step(step))))
             outward.flush()
             while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():

@@ -34,10 +34,10 @@ class BreederProcesses:
         with contextlib.ExitStack() as children:
             breeder = await self._forks.fork()
             children.callback(breeder.end)
-            breeder.writer.write(frame(start))
+            breeder.write(frame(start))
             planner = await self._forks.fork()
             children.callback(planner.end)
-            planner.writer.write(frame([start.campaign, start.campaign_json]))
+            planner.write(frame([start.campaign, start.campaign_json]))
             yield _Children(breeder, planner)
 
     async def aclose(self) -> None:
@@ -53,13 +53,13 @@ class _Children:
         """Uncompressed, a page of results would take a dozen turns of the event loop to send."""
         step = replace(step, results=step.results and _COMPRESSOR.compress(step.results))
         own = replace(step, segment=(step.segment[0], b"")) if step.segment else step
-        self._breeder.writer.write(frame(own))
+        self._breeder.write(frame(own))
         if step.results or step.segment or step.wants_cut:
-            self._planner.writer.write(frame(step.heard()))
+            self._planner.write(frame(step.heard()))
         return _OUTCOME.decode(await self._breeder.answer())
 
     def brief(self, brief: Brief) -> None:
-        self._planner.writer.write(frame(brief))
+        self._planner.write(frame(brief))
 
     async def advice(self) -> Advice:
         return await self._next_in(self._advice)

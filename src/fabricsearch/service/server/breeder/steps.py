@@ -65,8 +65,9 @@ class Step(Struct, frozen=True, kw_only=True):
 
     now: float
     budget: int
-    self_extended: int = 0
-    """As in `Control`."""
+    limits_budget: float = 0
+    is_capped: bool = False
+    """These two are as in `Control`."""
     version: int | None = None
     """Of the control record that gives this budget."""
     results: bytes

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch import __version__
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import TRANSIENT, Damaged
+from fabricsearch.service.common.errors import OWNER_FAILS, TRANSIENT, Damaged
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
@@ -355,7 +355,7 @@ class OwnershipManager:
             self._errors.note(campaign, now)
             if campaign not in self._errors.unfit_for(now):
                 return
-            error = Damaged(f"its owner fails at it again and again, with {error!r:.300}")
+            error = Damaged(f"{OWNER_FAILS}, with {error!r:.300}")
         await note_damage(self._context.store, campaign, error, held.guard)
 
     def _partition_shell(self, number: int, held: GuardedAssignment) -> PartitionShell:

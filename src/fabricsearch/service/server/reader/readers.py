@@ -17,7 +17,7 @@ from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived
-from fabricsearch.service.log.damage import note_damage
+from fabricsearch.service.log.damage import note_damage, why_failed
 from fabricsearch.service.log.first_finds import kept_first_find
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
 from fabricsearch.service.log.segments import read_segments
@@ -387,7 +387,7 @@ class Readers:
             waiting = "waiting for a server to start its search" if is_late else progress.waiting
             problems.append(progress.meanwhile or (None if problems[0] else waiting))
         elif progress.damage:
-            problems = [f"its stored data is damaged: {progress.damage}"]
+            problems = [why_failed(progress.damage)]
             control = msgspec.structs.replace(control, state="failed")
         if counts.disagreements:
             problems.append(
