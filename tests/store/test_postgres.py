@@ -197,14 +197,19 @@ async def test_a_standby_that_lags_does_not_vouch_for_an_old_disk(cluster, caplo
 
 
 async def test_a_standby_that_has_diverged_is_no_copy_and_blocks_nothing(cluster):
-    """It has more of the old primary's log than the new one, and keeps reporting that."""
+    """It reports the old primary's longer log until it hangs up, which a proxy puts off here."""
     database = cluster()
     database.detach(1)
     await saved_since_a_copy(database, keys=99)
     database.kill(0)
     database.promote(1)
-    database.attach(2)
-    async with database.store() as store:
+    copy_done = b"c\0\0\0\4"
+    async with (
+        proxy(lambda: database.ports[1], lambda data: data.removesuffix(copy_done)) as url,
+        database.store() as store,
+    ):
+        database.set("primary_conninfo", url.replace("service", "admin"), 2)
+        await eventually(lambda: database.sql(f"{_STREAMING} AND flush_lsn > pg_current_wal_lsn()"))
         await assert_no_answer(store)
         await to_thread(database.rebuild, 0)
         await patiently(store.commit, put(b"later"))
@@ -265,10 +270,12 @@ async def test_a_server_that_vanishes_in_a_commit_holds_no_lock(cluster):
 
 
 async def test_a_slow_barrier_is_waited_for_however_many_quick_reads_share_it(cluster, monkeypatch):
-    database, barrier = cluster(standbys=0), Session.barrier
+    database, barrier, cuts = cluster(standbys=0), Session.barrier, []
 
     async def slow_barrier(session):
-        await session.rows("SELECT pg_sleep(0.3)")
+        cuts.append(session)
+        await session.rows("SELECT pg_sleep(1)")
+        cuts.remove(session)
         await barrier(session)
 
     async def keep_reading(store):
@@ -281,7 +288,8 @@ async def test_a_slow_barrier_is_waited_for_however_many_quick_reads_share_it(cl
         for _ in range(300):
             await keys_in(store)
         monkeypatch.setattr(Session, "barrier", slow_barrier)
-        await asyncio.wait_for(asyncio.gather(*(keep_reading(store) for _ in range(200))), 60)
+        await asyncio.gather(*(keep_reading(store) for _ in range(100)))
+    assert len(cuts) <= 10  # Each doubles the limit, which ends at 300 times the first.
 
 
 async def test_a_publication_of_all_tables_stops_nothing(cluster):
