@@ -19,6 +19,7 @@ from ruamel.yaml import YAML
 
 from fabricsearch.cli.client.source import Source
 from fabricsearch.client import InputError
+from fabricsearch.decision.orders import Orders
 from fabricsearch.prose import text
 from fabricsearch.report.exports.options import ExportFormat
 from fabricsearch.simulate.result import Result
@@ -101,8 +102,8 @@ def test_the_status_and_the_fronts_are_those_of_the_results(command, campaign, s
     for stage in "screen", "fine", "final":
         front = "front", campaign.id, "--stage", stage
         members, shown = command(*front, "--json").json["members"], command(*front).out
-        assert members and members == [saved[stage, member["key"]] for member in members]
-        members = sorted((ordered[stage, each["key"]] for each in members), key=itemgetter("cost"))
+        assert members and members == [ordered[stage, member["key"]] for member in members]
+        assert members == sorted(members, key=itemgetter("cost"))
         for member, row in zip(members, rows(command(*front, "--csv").out), strict=True):
             assert all(float(row[name]) == member[name] for name in SCORES[1:5])
             figures = text.money(member["cost"]), text.seconds(member["step_time_s"])
@@ -143,7 +144,7 @@ def test_an_offer_s_best_is_explained_as_it_was_scored(
     for stage in "screen", "fine", "final":
         for verb in "evaluate", "score":
             again = command(verb, campaign.id, role, "--stage", stage, "--json").json
-            assert scores(again) == scores(saved[stage, best.key]) and again["settled"]
+            assert scores(again) == scores(ordered[stage, best.key]) and again["settled"]
     explained = command("explain", campaign.id, role, "--json").json
     assert scores(explained["result"]) == scores(ordered["screen", best.key])
     assert total(rows(explained["bom_csv"])) == best.cost
@@ -157,7 +158,7 @@ def test_an_offer_s_best_is_explained_as_it_was_scored(
 
 
 @pytest.mark.parametrize("offer", OFFERS)
-def test_its_exports_are_of_one_wiring_and_one_bill(command, campaign, saved, offer, tmp_path):
+def test_its_exports_are_of_one_wiring_and_one_bill(command, campaign, ordered, offer, tmp_path):
     def exported(format, *options):
         out = tmp_path / "".join([format, *options, suffixes.get(format, ".csv")])
         wrote = command("export", campaign.id, role, "--format", format, "--out", out, *options)
@@ -201,7 +202,7 @@ def test_its_exports_are_of_one_wiring_and_one_bill(command, campaign, saved, of
     assert int(files["simai"].split()[3]) == best.switches
     for format in "cables", "dot", "graphml", "netbox":
         again = command("evaluate", campaign.id, f"{paths[format]}@{offer}", "--json").json
-        assert scores(again) == scores(saved["screen", best.key])
+        assert scores(again) == scores(ordered["screen", best.key])
 
 
 def test_the_client_takes_offers_and_typed_figures_as_the_commands_do(campaign):
@@ -227,7 +228,9 @@ def test_json_says_when_a_pick_is_provisional(command, campaign, tmp_path):
     assert by_role["settled"] is False and "settled" not in by_key
     assert {each["settled"] for each in command("shortlist", campaign.id, "--json").json} == {False}
     printed = command("score", campaign.id, "recommended", "--json").out
-    assert msgspec.json.decode(printed, type=Result) in campaign.results("screen")
+    assert msgspec.json.decode(printed, type=Result) in Orders(campaign.orders()).payable(
+        campaign.results("screen")
+    )
 
 
 def test_an_outage_is_the_same_by_every_way_of_asking(command, campaign):

@@ -46,7 +46,7 @@ def test_the_front_is_that_of_ordering_every_rechecked_wiring(service, tmp_path)
     assert counts["quotes whose front by prices has other members"] and counts["failed orders"]
 
 
-@pytest.mark.parametrize("seed", [810_001])
+@pytest.mark.parametrize("seed", [810_000])
 def test_so_is_that_of_a_random_quote(service, tmp_path, seed):
     values = fronts.campaign_of(seed, 30)
     assert not list(fronts.on_a_service(service.client, values, tmp_path, Counter()))

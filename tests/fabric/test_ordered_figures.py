@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 
@@ -10,9 +11,9 @@ from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.order.stored import unpacked
+from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.history.load.inputs import make_spec
-from validation.quotes.cases import case
 
 RATES = {"sw16": 0.005, "sw32": 0.2}
 
@@ -23,11 +24,14 @@ def parsed(values):
 
 def test_each_phase_s_power_and_the_failure_rates_are_those_of_the_order_s_lines():
     spec = make_spec("grown", 1, gpus=128, feature="shuffles") | {"limits": {}}
-    spec["cluster"] |= {"phases": [{"gpus": 64}, {"gpus": 128, "months": 12}], "servers_per_rack": 2}
+    spec["cluster"] |= {
+        "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}],
+        "servers_per_rack": 2,
+    }
     for switch, watts in zip(spec["hardware"]["switches"], (320, 640), strict=True):
         switch |= {"watts": watts, "failures_per_year": RATES[switch["name"]]}
     evaluator = Evaluator(parsed(spec | {"growth": {"max_moved_cables": 0}}))
-    candidate = evaluator.prepare(Genome((Attached(200, 16, 8), Upper(0, 400, 1, 1))))
+    candidate = evaluator.prepare(Genome((Attached(200, 16, stride=8), Upper(0, 400, 1, 1))))
     screen, order = (evaluator.score(candidate, stage) for stage in ("screen", "order"))
     priced, bought, watts = Orders([order]).priced(screen), Counter(), 0
     items = unpacked(order.order.layout, candidate.wiring.graph).items
@@ -41,18 +45,12 @@ def test_each_phase_s_power_and_the_failure_rates_are_those_of_the_order_s_lines
     assert priced.failure_rates["switch"] == pytest.approx(due) != screen.failure_rates["switch"]
 
 
-def test_a_price_that_is_no_floor_has_every_figure_of_its_order():
-    exact = 0
-    for seed in range(40):
-        values, genome = case(seed)
-        for part in values["hardware"]["cables"][::2]:
-            part["failures_per_year"] = 0.03
-        evaluator = Evaluator(parsed(values))
-        try:
-            candidate = evaluator.rebuild(genome)
-        except Unbuildable:
-            continue
-        if not candidate.bill.may_cost_more:
-            exact += 1
-            assert evaluator.score(candidate, "order").is_as_priced, seed
-    assert exact >= 3
+@pytest.mark.parametrize("feature", ["", "site", "phases"])
+def test_a_price_that_is_no_floor_has_every_figure_of_its_order(feature):
+    spec = make_spec("plain", 1, feature=feature)
+    spec["hardware"]["cables"][1] |= {"failures_per_year": 0.03, "watts": 14}
+    evaluator, orders = Evaluator(campaign := parsed(spec)), []
+    for build in list(textbook_builds(campaign))[:8]:
+        with suppress(Unbuildable):
+            orders.append(evaluator.score(evaluator.rebuild(build.genome), "order"))
+    assert orders and all(order.is_as_priced for order in orders)

@@ -15,6 +15,7 @@ from faults.checker import (
     baselines,
     bounds_beaten,
     complete,
+    exact_fronts,
     no_waste,
     reuses,
     same_scores,
@@ -336,6 +337,44 @@ def test_a_search_must_not_give_up_where_another_goes_on(ending, found_by_anothe
     rows = [replace(CHEAP, key=str(number)) for number in range(found_by_another)]
     events = [*record.values(), r.FinalLog(*at(31)[:3], "other", rows)]
     assert list(violations(History(events), [complete])) == broken
+
+
+FLOOR = r.Row("screen", "f", 5, (2.0, 0.5, 8), "search", "4", may_cost_more=True)
+DEAR = r.Row("order", "f", 7, (0, 0, 12), "search", "5", totals="6")
+SLIGHT, REFUSED = replace(DEAR, scores=(0, 0, 9)), replace(DEAR, scores=None, totals="")
+
+
+@pytest.mark.parametrize(
+    ("order", "upto", "members", "is_exact"),
+    [
+        (DEAR, 5, [FLOOR], True),
+        (DEAR, 7, [CHEAP], True),
+        (DEAR, 7, [FLOOR], False),
+        (DEAR, 7, [FLOOR.priced_by(DEAR)], False),
+        (SLIGHT, 7, [FLOOR.priced_by(SLIGHT)], True),
+        (SLIGHT, 7, [FLOOR], False),
+        (SLIGHT, 5, [FLOOR.priced_by(SLIGHT)], False),
+        (REFUSED, 7, [CHEAP], True),
+        (REFUSED, 7, [FLOOR], False),
+    ],
+)
+def test_a_front_goes_by_the_orders_of_its_prefix(order, upto, members, is_exact):
+    log = r.FinalLog(*at(31), [CHEAP, FLOOR, order])
+    history = History([log, r.Front(*at(8), "screen", upto, upto, 2, 0, members)])
+    assert (not violations(history, [exact_fronts])) == is_exact
+
+
+@pytest.mark.parametrize(("order", "is_open"), [(None, True), (SLIGHT, False), (DEAR, True)])
+def test_a_floor_prunes_no_bound(order, is_open):
+    bound = r.Row("bound", "g", 6, (2.0, 0.5, 11), "search", "7")
+    log = r.FinalLog(*at(31), [FLOOR, bound, *filter(None, [order])])
+    history = History([log, good_record()["status"]])
+    assert bool(violations(history, [bounds_beaten])) == is_open
+
+
+def test_real_agents_must_agree_on_an_order():
+    offers = [r.Submitted(*at(1), "order", "f", n, (0, 0, cost)) for n, cost in enumerate((8, 9))]
+    assert list(violations(History(offers), [same_scores])) == ["same_scores"]
 
 
 def test_real_agents_must_agree_across_campaigns():

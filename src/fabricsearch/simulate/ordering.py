@@ -60,9 +60,8 @@ def with_totals(
         )
         for each in totals.fitted
     )
-    rates = (
-        failure_rates(last.parts, last.host_ends, catalogue) if catalogue.has_own_rates else None
-    )
+    in_hosts = last.host_ends if has_modules else {}  # Without `optics`, one rate stands for all.
+    rates = failure_rates(last.parts, in_hosts, catalogue) if catalogue.has_own_rates else None
     return replace(
         result,
         cost=cost,

@@ -91,6 +91,17 @@ def dominated_member(lines):
     line["got"]["members"].append(next(n for n in log if n not in line["got"]["members"]))
 
 
+def of_floors(lines, test=lambda x: not x.get("after")):
+    """The last front of the campaign whose orders overrule its prices."""
+    made = next(x for x in lines if x["op"] == "submit" and ok(x) and x["name"] == "floors")
+    return front(lines, lambda x: x["campaign"] == made["got"]["id"] and test(x))
+
+
+def member_at_its_floor(lines):
+    members = of_floors(lines)["got"]["members"]
+    members[0] = variant(lines, members[0], cost=1)
+
+
 def late_cancel(lines):
     """A cancel that timed out, and was repeated with success, strikes again later."""
     line = status(lines)
@@ -374,6 +385,12 @@ LIES = [
     ("settled", "a stale standing", lambda r: settled(r, "standing")["got"].update(upto=1)),
     ("verdicts", "no verdicts", lambda r: later(r, early(r, "verdicts", bool), got=[])),
     ("bills", "a bill lacks a line", lambda r: pick(r, "bill", ok)["got"]["lines"].pop()),
+    ("exact_fronts", "a member is shown under its order's cost", member_at_its_floor),
+    (
+        "following",
+        "an order's changes are left out",
+        lambda r: of_floors(r, lambda x: x.get("after"))["got"].update(after=1),
+    ),
     ("orders", "an order changes", changed_order),
     ("orders", "an order is not listed", lambda r: listed_orders(r).pop()),
     ("orders", "another order is listed", lambda r: listed_orders(r)[0].update(cost=1)),

@@ -24,6 +24,7 @@ async def take(clients):
         await _put_away(clients, await _finished(clients, "gone", 1))
         first = await _finished(clients, "first", 300)
         await _read_and_add(clients, first)
+        await _follow_orders(clients)
         await _buy(clients, await _finished(clients, "quote", 20, f"?from={first.id}"))
         await whole.read_everything(clients, clients.cluster.urls[0])
     await whole.end(clients, 60)
@@ -39,8 +40,21 @@ async def _use_a_token(clients, role):
     await clients.insist("token_use", "GET", path, TEAM, **facts)
 
 
-async def _finished(clients, name, budget, query=""):
-    spec = make_spec(name, budget, gpus=32)
+async def _follow_orders(clients):
+    """Read the fronts of a quote whose orders overrule its prices, also from its first cursor."""
+    c = await _finished(clients, "floors", 40, feature="shuffles")
+    await download(clients, c)
+    start = min(filter(None, c.named))
+    for stage in "screen", "fine":
+        front = f"GET /front?stage={stage}"
+        await _ask(
+            clients, c, "front", f"{front}&after={c.named[start]}", stage=stage, **c.resuming(start)
+        )
+        await _ask(clients, c, "front", front, stage=stage)
+
+
+async def _finished(clients, name, budget, query="", feature=""):
+    spec = make_spec(name, budget, gpus=64 if feature else 32, feature=feature)
     made = await submit(clients, TEAM, spec, name, query)
     c = Campaign(made["got"]["id"], TEAM, spec, name, query, budget, clients.record.now())
     clients.campaigns.append(c)

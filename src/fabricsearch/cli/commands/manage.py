@@ -109,6 +109,7 @@ def score(
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
     from fabricsearch.cli.client.remote import Remote, default_name
+    from fabricsearch.decision.orders import Orders
     from fabricsearch.importing.convert import with_its_counts
     from fabricsearch.importing.resolve import split_offer
     from fabricsearch.simulate.result import Result
@@ -127,6 +128,8 @@ def score(
         scored = score_in(Path(target), wanted, name, usable_cores()).__getitem__
         campaign = open_source(target)
     result = scored(stage)
+    if result.may_cost_more:
+        result = Orders(campaign.orders()).priced(result)
     if json:
         print_json(with_standing(result, settled))
     if result.outcome == "failed":
