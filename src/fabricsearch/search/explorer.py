@@ -12,13 +12,15 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
+from fabricsearch.search.allowances import by_family
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.front import Points, as_points
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.ledger import Ledger, Stretch, spending
 from fabricsearch.search.match import MATCH, reaches, slackened
 from fabricsearch.search.open_bounds import OpenBounds
-from fabricsearch.search.proposer import Proposer
+from fabricsearch.search.passed_over import PassedOver
+from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
@@ -78,6 +80,7 @@ class Explorer:
         self._handed_back: set[Design] = set()
         self._beaten: dict[Design, Task] = {}
         """The textbook builds that were given up, with the rivals that beat them."""
+        self._passed_over = PassedOver()
         self._refusals: Counter[str] = Counter()
         self._problems: dict[str, str] = {}
         self._fruitless = 0
@@ -152,6 +155,7 @@ class Explorer:
             self._open_bounds.close(result.key)
         self.proposer.tell(result)
         self._beaten.pop(result.design, None)
+        self._passed_over.forget(result.design)
         if (task := self._screening.get(result.design)) and self._ends(task, result.key):
             self._end_screen(task)
             if not result.known_as:
@@ -189,6 +193,7 @@ class Explorer:
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
         if not self._is_recheck(task) and self._end_screen(task):
+            self._passed_over.forget(task.design)
             self.proposer.ended(task.design, "duplicate")
             self.duplicates += 1
             self._fruitless += 1
@@ -209,9 +214,13 @@ class Explorer:
         if self._is_recheck(task):
             self._rechecks.abandon(task)
             self._open_bounds.close(task.key or "")
-        elif not self._end_screen(task):
             return
-        elif best_case and task.allowance_s:
+        if not self._end_screen(task):
+            return
+        self._passed_over.forget(task.design)
+        if best_case and task.allowance_s and self._ledger.has_floors:
+            self._passed_over.add(task.design, best_case)
+        if best_case and task.allowance_s and limit == "effort":
             self.proposer.ended(task.design, limit, best_case=best_case)
             if self._free_places() <= 2 * self.budget // _RECALLS and self._is_promising(best_case):
                 self._recall_due = 0
@@ -276,6 +285,8 @@ class Explorer:
         if is_open and self.proposer.can_breed_from(design):
             self.proposer.claim(design)
             self.proposer.ended(design, "effort", best_case=best_case)
+            if self._ledger.has_floors:
+                self._passed_over.add(design, best_case)
 
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""
@@ -320,7 +331,11 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        untried, _ = self.proposer.untried(), self._front()
+        untried, waiting = self.proposer.untried(), self._passed_over.promising(self._front())
+        if len(waiting) > untried.put_off:
+            listed = by_family(waiting)[:FAMILIES_LISTED]
+            families = [*dict.fromkeys([*untried.families, *(row.family for row in listed)])]
+            untried = replace(untried, families=families, put_off=len(waiting), unscored=listed)
         trust = self._trust.trust(untried.families, self._rechecks.shortfall())
         trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
         trust = replace(trust, unchecked=self._rechecks.unchecked)
@@ -378,7 +393,8 @@ class Explorer:
         """Order its members until it stands still, and then open the bounds that it lets through.
 
         A member whose price is a floor may cost more than the wirings that it beat. So the
-        textbook builds that were given up are judged again too.
+        textbook builds that were given up are judged again too, and so are such proposals if the
+        budget has room, now or once it is extended.
         """
         front, ledger = self._front(), self._ledger
         if ledger.has_floors and front is not self._ordered_front:
@@ -394,6 +410,14 @@ class Explorer:
             for task in [each for each in self._beaten.values() if each.rivals != rivals]:
                 del self._beaten[task.design]
                 self._waiting.append(replace(task, rivals=rivals or None))
+            unfinished = {task.design for task in self._unfinished()}
+            self._wanted += (
+                Task(
+                    "screen", each.genome, rivals=rivals, allowance_s=each.allowance_s, is_firm=True
+                )
+                for each in self._passed_over.promising(front)
+                if each.genome not in unfinished
+            )
 
     def _front(self) -> Points:
         """The front of the screens, at the costs of the orders so far."""

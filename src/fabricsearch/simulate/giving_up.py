@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.kernels.jit import kernel
+from fabricsearch.simulate.given_up import GivenUp
 from fabricsearch.simulate.result import SLACK, BestCase, PutOff, Rivals
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.workload.costs import Floats
@@ -68,12 +68,13 @@ class Referee:
         return _is_dominated(self._front, self._cost, self._hoped()[0], sys.float_info.min)
 
     def judge(self) -> None:
-        """Raise Dominated, or Unbuildable if it has no bound yet, if a rival is sure to win."""
+        """Raise Dominated, or GivenUp if it has no bound yet, if a rival is sure to win."""
         is_contested = _is_dominated(self._front, self._cost, math.inf, -math.inf)
         if is_contested and _is_dominated(self._front, self._cost, *self._hoped()):
             if self.has_bound:
                 raise Dominated
-            raise Unbuildable("beaten", "even at best, a known wiring beats it")
+            work_s = self._most_s if self._most_s < math.inf else self.patience_s
+            raise GivenUp(BestCase(self._cost, *self._best_case(), work_s))
 
     def _hoped(self) -> tuple[float, float]:
         """The best case. Without a bound it has a margin, as it would never be re-checked."""

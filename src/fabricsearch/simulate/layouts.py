@@ -16,9 +16,10 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Parallel, Workload
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.simulate.given_up import GivenUp
 from fabricsearch.simulate.phased import least_step_s
 from fabricsearch.simulate.phases import Overall, overall
-from fabricsearch.simulate.result import PutOff, Result, Rivals, Stage
+from fabricsearch.simulate.result import BestCase, PutOff, Result, Rivals, Stage
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.workload.memory import left_out
 
@@ -95,7 +96,7 @@ class Layouts(Generic[E]):
             if not (rivals := _dominating(rivals, bound)):
                 return None
         if beaten and not bound:
-            raise beaten[0]
+            raise beaten[-1]
         return None if beaten else bound
 
     def _fastest(
@@ -140,15 +141,9 @@ class Layouts(Generic[E]):
         try:
             result = evaluator.simulate(candidate, "screen", rivals, None)
         except PutOff as put_off:
-            case = put_off.best_case
-            least_s[evaluator] = max(least_s[evaluator], case.step_time_s)
-            resilience = case.resilience if case.resilience < 0 else 1.0
-            best_case = replace(case, step_time_s=min(least_s.values()), resilience=resilience)
-            raise PutOff(best_case) from None
-        except Unbuildable as refusal:
-            if refusal.limit != "beaten":
-                raise
-            beaten.append(refusal)
+            raise PutOff(_in_any_layout(put_off.best_case, evaluator, least_s)) from None
+        except GivenUp as refusal:
+            beaten.append(GivenUp(_in_any_layout(refusal.best_case, evaluator, least_s)))
             return None
         least_s[evaluator] = _step_s(result) * (1 - 1e-9)
         return result
@@ -189,6 +184,13 @@ def _unrouted(evaluator: LayoutEvaluator, candidate: Candidate) -> Unbuildable |
     except Unbuildable as refusal:
         return refusal
     return None
+
+
+def _in_any_layout(case: BestCase, evaluator: E, least_s: dict[E, float]) -> BestCase:
+    """Note one layout's best case in `least_s`, and return that of the wiring."""
+    least_s[evaluator] = max(least_s[evaluator], case.step_time_s)
+    resilience = case.resilience if case.resilience < 0 else 1.0
+    return replace(case, step_time_s=min(least_s.values()), resilience=resilience)
 
 
 def _step_s(result: Result) -> float:

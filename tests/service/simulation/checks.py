@@ -199,6 +199,11 @@ async def check_done(world, campaign, exactly):
         scores = r["cost"], r["step_time_s"], r["resilience"]
         require(r["key"] in screened or is_beaten(scores, front), "bounds_beaten")
     [text] = world.store.select(Span(layout.campaign_input(campaign)))
+    unsaved = world.physics.unscored[decode(text, bytes)].items()
+    given_up = as_points((c, s, -r) for key, (c, s, r) in unsaved if key not in firsts)
+    is_counted = status.search.too_slow or not exactly  # A breeder may die with such a report.
+    is_matched = matched(as_points((c, s, -r) for c, s, r in front), given_up).all()
+    require(is_counted or is_matched, "nothing_left_out")
     front = [(r["cost"], r["step_time_s"], r["resilience"]) for r in naive_front(screens)]
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)

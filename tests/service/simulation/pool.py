@@ -274,9 +274,9 @@ class _Evaluator:
                 return self._answer(Refused, job, "effort", "it is dear", 0, best_case)
             if not job.rivals or is_beaten(scores, job.rivals.scores):
                 physics.unscored[job.campaign_json][key] = scores
-                return self._answer(
-                    Refused, job, "beaten" if job.rivals else "effort", "it is dear"
-                )
+                if not job.rivals:
+                    return self._answer(Refused, job, "effort", "it is dear")
+                return self._answer(Refused, job, "beaten", "it is dear", 0, BestCase(*scores, 1))
         for number, pieces in enumerate(physics.rounds):
             if kind in DIVIDED:
                 await self._round(job, number, pieces)

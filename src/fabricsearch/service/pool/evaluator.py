@@ -22,6 +22,7 @@ from fabricsearch.service.pool.job import Engine, Job
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import DoPiece, Turns
 from fabricsearch.service.system.frames import frame, read_frame
+from fabricsearch.simulate.given_up import GivenUp
 from fabricsearch.simulate.result import ALL_STAGES, PutOff
 
 KEPT_WIRINGS = 32
@@ -80,7 +81,7 @@ class EvaluatorLoop:
     def _attempt(self, job: Job) -> Event:
         try:
             return self._prove(job) if job.step == "proof" else self._do(job)
-        except PutOff as error:
+        except (GivenUp, PutOff) as error:
             return Refused(job.task, self._cpu_s(), error.limit, str(error), 0, error.best_case)
         except Unbuildable as error:
             return Refused(job.task, self._cpu_s(), error.limit, str(error), error.excess)

@@ -185,7 +185,8 @@ class Worker:
         if isinstance(event, Refused):
             refusal = Report(job.campaign, job.lease, "", event.limit, event.problem)
             refusal = replace(refusal, excess=event.excess, best_case=event.best_case)
-            if event.best_case and job.task.allowance_s and isinstance(job.design, Genome):
+            is_put_off = event.best_case and event.limit == "effort"
+            if is_put_off and job.task.allowance_s and isinstance(job.design, Genome):
                 refusal = replace(refusal, genome=job.design)
                 self._unrecorded.add(refusal, job.server, now)
             self._end(job, refusal)

@@ -364,7 +364,9 @@ class Breeder:
             genome = None if is_saved or task.source == "user" else task.design
             self._built[report.key] = self._built.get(report.key) or genome
         if isinstance(task, Task) and task.allowance_s and not report.yours:
-            self._put_offs.record(task.design, report.best_case)
+            ledger = self._explorer.ledgers()[task.design.offer]
+            is_final = report.limit == "beaten" and not ledger.has_floors
+            self._put_offs.record(task.design, None if is_final else report.best_case)
         if isinstance(task, Task) and report.key:
             self._seeds.saved(task.design, report.key)
         if not report.key:

@@ -1,0 +1,90 @@
+"""A search whose prices are floors ends only when nothing rests on one."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.decision.orders import Orders
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.front import point_of
+from fabricsearch.simulate.result import SIMULATOR, BestCase, Result, SavedOrder
+from tests.search.world import World, matches, small_campaign
+
+
+class WorldOfFloors(World):
+    """Half of the orders cost up to 60% more than their prices, and a tenth fail.
+
+    If it `gives_up`, a fifth of the wirings are slow, and are given up once a rival beats them.
+    """
+
+    def __init__(self, gives_up=False):
+        super().__init__(small_campaign(), bounds=True)
+        self.gives_up, self.given_up = gives_up, {}
+
+    def carry_out(self, task, explorer):
+        if task.stage != "order":
+            self.task = task
+            return super().carry_out(task, explorer)
+        luck = Random(f"order {task.key}")
+        cost = assemble(task.design, self.campaign).bill.cost * (
+            1 + max(0, luck.uniform(-0.6, 0.6))
+        )
+        order = Result(
+            key=task.key, stage="order", simulator=SIMULATOR["order"], design=task.design
+        )
+        if luck.random() < 0.1:
+            return super().save(replace(order, outcome="failed", reason="no cages"), explorer)
+        saved = SavedOrder(cost, True, (cost,))
+        return super().save(replace(order, cost=cost, watts=1, order=saved), explorer)
+
+    def save(self, result, explorer):
+        self.given_up.pop(result.design, None)
+        if self.gives_up and result.stage == "bound" and Random(result.key).random() < 0.2:
+            self.given_up[result.design] = result
+            best_case = BestCase(result.cost, result.step_time_s, result.resilience, 1)
+            return explorer.unbuildable(self.task, "beaten", best_case=best_case)
+        return super().save(replace(result, may_cost_more=True), explorer)
+
+    def front(self):
+        return Orders(self.log).front(self.results("screen"))
+
+
+def is_beaten(result, front):
+    own = point_of(result)
+    others = (each for each in map(point_of, front) if each != own)
+    return any(all(a <= b for a, b in zip(other, own, strict=True)) for other in others)
+
+
+@pytest.mark.parametrize("killed_at", [None, 150, 450])
+def test_the_front_and_the_rechecks_are_ordered_and_no_floor_prunes_a_bound(killed_at):
+    world = WorldOfFloors()
+    explorer = Explorer(world.campaign, 300)
+    world.run(explorer, workers=10, until=lambda: len(world.log) == killed_at)
+    if killed_at:
+        explorer = Explorer(world.campaign, 300)
+        for result in world.log:
+            explorer.tell(result)
+        world.run(explorer, workers=10)
+    assert (explorer.stopped_because, explorer.spent) == ("budget", 300)
+    orders, front = Orders(world.log), world.front()
+    assert not any(r.may_cost_more for r in front + orders.payable(world.results("fine")))
+    screened = {result.key for result in world.results("screen")}
+    bounds = [bound for bound in world.results("bound") if bound.key not in screened]
+    assert bounds and all(is_beaten(bound, front) for bound in orders.payable(bounds))
+    rechecked = {result.key for result in world.results("fine")}
+    offers = orders.payable(each for each in world.results("screen") if each.key in rechecked)
+    assert all(matches(offers, member) for member in front)
+
+
+def test_a_wiring_that_a_floor_made_it_give_up_is_counted_and_then_screened():
+    world = WorldOfFloors(gives_up=True)
+    world.run(explorer := Explorer(world.campaign, 300), workers=10)
+    lacking = [each for each in world.given_up.values() if not matches(world.front(), each)]
+    assert explorer.stopped_because == "budget" and not any(each.known_as for each in lacking)
+    assert explorer.trust().too_slow == len(lacking) > 0
+    explorer.extend(300 + len(lacking))
+    world.run(explorer, workers=10)
+    screened = {result.design for result in world.results("screen")}
+    assert {each.design for each in lacking} <= screened
