@@ -6,11 +6,12 @@ python -m benchmarks.futures [GPUS] [TODAY'S EVALUATIONS] [THE LONGER SEARCH'S] 
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from fabricsearch.cli.local.service import local_service
 
 GPU_PRICE = 30_000
-HARDWARE = {
+HARDWARE: dict[str, list[dict[str, Any]]] = {
     "switches": [
         {"name": "s16", "price": 6000, "ports": {"400": 16, "200": 32}},
         {"name": "s64", "price": 30000, "ports": {"400": 64, "200": 128}},
@@ -31,13 +32,21 @@ EXPERTS |= {"name": "experts", "dispatcher": "alltoall", "ep_overlap": 0}
 
 
 def futures(gpus: int) -> list[dict[str, object]]:
-    """Return one future with other traffic, one with other prices, and one with both."""
+    """Return futures with other traffic, with other prices, and with both."""
     prices = {"switches": [{"name": "s64", "price": 120_000}, {"name": "s16", "price": 1500}]}
-    jobs = [EXPERTS | {"global_batch": 2 * gpus}]
+    dear = {
+        kind: [{"name": part["name"], "price": 30 * part["price"]} for part in parts]
+        for kind, parts in HARDWARE.items()
+    }
+    jobs, everyone = [EXPERTS | {"global_batch": 2 * gpus}], f"0-{gpus - 1}"
+    traffic = {"pattern": "random-gpus", "from": everyone, "to": everyone, "bytes": 3e8}
+    shuffle = [{"name": "shuffle", "compute_s": 0.1, "traffic": traffic}]
     return [
         {"name": "experts", "workloads": jobs},
         {"name": "prices", "hardware": prices},
-        {"name": "both", "workloads": jobs, "hardware": prices},
+        {"name": "experts and prices", "workloads": jobs, "hardware": prices},
+        {"name": "shuffle", "workloads": shuffle},
+        {"name": "shuffle on dear parts", "workloads": shuffle, "hardware": dear},
     ]
 
 

@@ -132,7 +132,9 @@ class Question(msgspec.Struct, frozen=True):
     def typed(self) -> dict[str, str]:
         """What `read` turns back into it."""
         values = {"gpu_price": self.gpu_price} | msgspec.structs.asdict(self.filters)
-        return {name: _typed(value) for name, value in values.items() if value is not None}
+        typed = {name: _typed(value) for name, value in values.items() if value is not None}
+        is_whole = self.gpu_price is not None and self.gpu_price % 1 == 0
+        return typed | ({"gpu_price": f"{self.gpu_price:.0f}"} if is_whole else {})
 
     def meaning(self) -> object:
         """It is equal for two ways to type one question, such as `250k` and `0.25M`."""

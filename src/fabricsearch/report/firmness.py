@@ -4,6 +4,7 @@ import shlex
 from collections.abc import Sequence
 
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.basis import basis_of
 from fabricsearch.decision.futures.records import Future, WhatIf
 from fabricsearch.decision.point import KEY_DIGITS, Point, points
 from fabricsearch.decision.proposed import given_names
@@ -26,11 +27,16 @@ def saved_firmness(overview: Overview, answer: WhatIf | None) -> Section:
         return Section(TITLE, [f"That is not known yet. {advice}"])
     filters = Question.read(**answer.question).filters
     pick = next((point.key for point in overview.ranking_for(filters).passing(filters)), None)
-    return firmness_section(answer, overview.proposals, pick)
+    marked = *overview.marked, *overview.other_marked
+    basis = basis_of(overview.status, overview.proposals, marked).searched
+    return firmness_section(answer, overview.proposals, pick, basis)
 
 
 def firmness_section(
-    answer: WhatIf, proposals: Sequence[Proposal] = (), pick_now: str | None = None
+    answer: WhatIf,
+    proposals: Sequence[Proposal] = (),
+    pick_now: str | None = None,
+    basis_now: str = "",
 ) -> Section:
     """For each future, what the pick loses and what would replace it, and the safest wiring."""
     if not (answer.pick and answer.today):
@@ -55,6 +61,12 @@ def firmness_section(
         "Each future buys the wirings anew, with the parts and prices that suit it. So a regret"
         " is that of the wiring, and not that of parts which are already bought.",
     ]
+    if basis_now and answer.basis not in ("", basis_now):
+        sentences.insert(
+            0,
+            "This is out of date: the campaign has searched on, or has had a wiring proposed, since."
+            " Try the futures again.",
+        )
     if answer.earlier_pick:
         sentences.insert(
             0,

@@ -12,6 +12,7 @@ import pytest
 
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.client import Saved
+from fabricsearch.report.firmness import saved_firmness
 from tests.cli.support import command as command
 from tests.cli.support import service_in, write_campaign
 from tests.service.web.test_bids import signed_in as signed_in
@@ -31,8 +32,8 @@ def finished(service, evaluations=8):
     return campaign, int(campaign.pick().pick.order_cost) - SAVING
 
 
-def send(service, method, campaign, path="", **query):
-    url, token = f"{service.url}/v1/campaigns/{campaign.id}{path}", service.admin_token
+def send(service, method, campaign, path="", start="v1", **query):
+    url, token = f"{service.url}/{start}/campaigns/{campaign.id}{path}", service.admin_token
     headers = {"Authorization": f"Bearer {token}"}
     return httpx.request(method, url, params=query, headers=headers, trust_env=False, timeout=120)
 
@@ -133,16 +134,38 @@ def test_a_cancelled_what_if_stays_so_and_resumes_on_the_budget_that_is_asked(se
     assert campaign.whatif(FASTER).settled and future.status().budget < 100_000
 
 
+def test_a_what_if_whose_futures_are_cleared_away_begins_again(service):
+    campaign, most = finished(service)
+    with ThreadPoolExecutor(1) as thread:
+        asked = thread.submit(campaign.whatif, FASTER, evaluations=100_000)
+        [first] = until(campaign.futures)
+        campaign.score({"kind": "cables", "csv": cable_list(16, 2)})
+        assert campaign.pick(max_order=most).settled
+        until(lambda: asked.done() or any(each.status().active for each in campaign.futures()))
+        assert not asked.done() and first.id not in [
+            each.id for each in campaign.futures() if each.status().active
+        ]
+        campaign.cancel()
+        assert asked.result().stopped
+
+
 def test_asking_again_gives_what_a_first_request_would(service):
     def gist(answer):
         assert answer.settled
         return [totals(r) for r in (answer.pick, answer.safest, answer.futures[0].best)]
 
+    def is_out_of_date():
+        saved = saved_firmness(campaign.overview(), campaign.last_whatif()).sentences[0]
+        page = send(service, "GET", campaign, "/firmness", start="ui").text
+        return ["out of date" in each for each in (saved, page)]
+
     campaign, _ = finished(service, 1)
     dear = {"hardware": {"price_per_watt": 5000}}
     first = campaign.whatif(dear).futures[0].campaign
     campaign.extend(40), campaign.wait()
+    assert is_out_of_date() == [True, True]
     extended = campaign.whatif(dear)
+    assert is_out_of_date() == [False, False]
     future = service.client.campaign(extended.futures[0].campaign)
     assert {r.key for r in campaign.results("all")} <= {r.key for r in future.results("all")}
     assert service.client.campaign(first).status().archived

@@ -100,6 +100,7 @@ def _read_back(saved: Files, path: Path, campaign: str) -> tuple[str, int]:
     found = audit(saved)
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:
-        raise Failure("\n".join([f"Nothing was dropped, as {path} fails its audit:", *problems]))
+        refusal = f"Nothing was dropped, as {path} fails its audit, in campaign {campaign}:"
+        raise Failure("\n".join([refusal, *problems]))
     results = list(saved.results("all"))
     return Prefix().plus_results(results).cursor, len(results)

@@ -133,7 +133,9 @@ class Files(Source):
         except _ZIP_ERRORS:
             raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
         except (FileNotFoundError, NotADirectoryError) as error:
-            raise InputError(f"{path}: {error.strerror}") from None
+            raise InputError(
+                f"{path}: {error.strerror or 'the archive has no such future'}"
+            ) from None
         if (self._root / FORMAT).is_file() and self._decode(
             FORMAT, self._read(FORMAT), int
         ) > _OWN_FORMAT:

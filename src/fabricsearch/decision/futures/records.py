@@ -46,6 +46,8 @@ class WhatIf(Shown, frozen=True, kw_only=True):
     """The results that have been saved since the request began."""
     question: dict[str, str] = {}
     """The GPU price and the filters, as they were typed."""
+    basis: str = ""
+    """Names what the campaign had searched and been proposed by then. Up to 0.8.0 it is empty."""
     is_price_guessed: bool = False
     """With no GPU price, regrets are at that of the likely best value."""
     pick: Result | None = None

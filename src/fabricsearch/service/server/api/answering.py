@@ -19,6 +19,7 @@ from fabricsearch.service.server.api.deriving import (
     can_answer,
     check_finished,
     clear_outdated,
+    has_moved_on,
     start,
     state_of,
 )
@@ -48,6 +49,14 @@ class Answering:
 
     async def settle(self, tell: Callable[[Standing], object]) -> Standing:
         """The answer is settled, or else has a `problem`. A copy goes on if the caller leaves."""
+        while any(await self._caps()):
+            _, basis = await state_of(self._call)
+            standing = await self._settle(tell)
+            if standing.settled or not await has_moved_on(self._call, basis, for_a_copy=True):
+                return standing
+        return await self._settle(tell)
+
+    async def _settle(self, tell: Callable[[Standing], object]) -> Standing:
         call, settle, standing = self._call, self._questions.settle, Standing(settled=False)
         try:
             if not (saved := await self._saved_copy()):

@@ -46,6 +46,18 @@ async def state_of(call: Call) -> tuple[Status, Basis]:
     return status, basis_of(status, await read_proposals(call.backend.store, call.id), marked)
 
 
+async def has_moved_on(call: Call, basis: Basis, for_a_copy: bool) -> bool:
+    """Tell whether futures of that basis are outdated, and others can be made in their place.
+
+    Another request may then have cleared them away, which is no reason to give up a question.
+    """
+    with contextlib.suppress(NotFound):
+        status, now = await state_of(call)
+        is_other = now != basis if for_a_copy else now.searched != basis.searched
+        return is_other and not (status.active or status.archived)
+    return False
+
+
 async def start(
     call: Call, today: Status, digest: str, plan: Callable[[], Awaitable[Derived]], budget: int = 0
 ) -> Status:

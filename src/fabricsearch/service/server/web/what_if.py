@@ -19,6 +19,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.capping import can_be_capped, capped
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.finalists import deciding
+from fabricsearch.decision.futures.basis import Basis
 from fabricsearch.decision.futures.records import Future, WhatIf
 from fabricsearch.decision.futures.regret import Field, Need, field_of, needs, safest
 from fabricsearch.decision.futures.seeds import start_of
@@ -39,6 +40,7 @@ from fabricsearch.service.server.api.deriving import (
     Stopped,
     check_finished,
     clear_outdated,
+    has_moved_on,
     start,
     state_of,
 )
@@ -97,6 +99,7 @@ class WhatIfRequest:
         """By campaign, its results when the request first saw it, and when it last did."""
         self._problem: str | None = None
         self._is_stopped = False
+        self._basis: Basis | None = None
         self._doing, self._team = "settling today's pick", call.grant.team
 
     def progress(self) -> WhatIf:
@@ -105,16 +108,23 @@ class WhatIfRequest:
 
     async def answer(self) -> WhatIf:
         """It is settled, or else has a `problem`."""
-        try:
-            while True:
+        while True:
+            self._problem, self._is_stopped = None, False
+            try:
                 await self._start_futures()
                 await self._wait_for_searches()
                 await self._compare()
-                if not await self._hand_back():
-                    break
-        except _REFUSALS as refusal:
-            self._problem, self._is_stopped = str(refusal), isinstance(refusal, NotFound | Stopped)
-        if (answer := self._answer()).today:
+                if await self._hand_back():
+                    continue
+            except _REFUSALS as refusal:
+                self._problem = str(refusal)
+                self._is_stopped = isinstance(refusal, NotFound | Stopped)
+            answer, is_capped = self._answer(), self._today != self._call.id
+            if answer.settled or not (
+                self._basis and await has_moved_on(self._call, self._basis, is_capped)
+            ):
+                break
+        if answer.today:
             with contextlib.suppress(*_REFUSALS):
                 await note_what_if(self._call.backend.store, self._call.id, answer)
         return answer
@@ -122,7 +132,8 @@ class WhatIfRequest:
     async def _start_futures(self) -> None:
         """They derive from the campaign itself, since its copy lacks all that is over the cap."""
         call, filters, self._cases = self._call, self._question.filters, []
-        today = await call.campaign()
+        today, (status, basis) = await call.campaign(), await state_of(call)
+        self._basis = basis
         if await call.in_child(can_be_capped, today, filters):
             self._today = await answering(call, self._question).copy()
         await self._status(self._today)
@@ -136,7 +147,6 @@ class WhatIfRequest:
             prices = [None] * len(futures)
         await clear_outdated(call)
         (today, known), *others = await call.in_child(_as_asked, [today, *futures], filters)
-        status, basis = await state_of(call)
         cases = [_Case("As asked", self._today, Question(self._price, filters))]
         for (future, notes), price in zip(others, prices, strict=True):
             question = Question(self._price if price is None else price, filters)
@@ -281,6 +291,7 @@ class WhatIfRequest:
         problem, pick = self._problem or next(problems, None), self._pick
         typed = self._question.typed()
         answer = replace(self.progress(), doing=None, question=typed, stopped=self._is_stopped)
+        answer = replace(answer, basis=self._basis.searched if self._basis else "")
         if not (pick and self._cases and self._cases[0].wirings.best):
             return replace(answer, problem=problem or "there is no recommendation")
         today = self._cases[0].wirings

@@ -14,6 +14,7 @@ from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.api.call import Call, decode_body, reply
 from fabricsearch.service.server.api.campaign_routes import PARSING, fitted
+from fabricsearch.service.server.api.deriving import state_of
 from fabricsearch.service.server.api.offload import Within
 from fabricsearch.service.server.api.operations import Operation
 from fabricsearch.service.server.api.proposals import proposals_of
@@ -61,7 +62,8 @@ async def page_part(request: web.Request) -> web.Response:
     proposals = await proposals_of(call.backend, call.team, call.id)
     section = Section(TITLE, ["That is not known until the pick is held against some futures."])
     if answer := await last_what_if(call.backend.store, call.id):
-        section = firmness_section(answer, proposals, call.query(PickQuery).pick)
+        _, basis = await state_of(call)
+        section = firmness_section(answer, proposals, call.query(PickQuery).pick, basis.searched)
     html = pages.render("section.html", section=section)
     return web.Response(text=html, content_type="text/html")
 
