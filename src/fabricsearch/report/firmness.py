@@ -64,7 +64,7 @@ def firmness_section(
     if basis_now and answer.basis not in ("", basis_now):
         sentences.insert(
             0,
-            "This is out of date: the campaign has searched on, or has had a wiring proposed, since."
+            "This is out of date: the campaign has since searched on, or had a wiring proposed."
             " Try the futures again.",
         )
     if answer.earlier_pick:

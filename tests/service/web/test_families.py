@@ -141,10 +141,13 @@ def test_a_what_if_whose_futures_are_cleared_away_begins_again(service):
         [first] = until(campaign.futures)
         campaign.score({"kind": "cables", "csv": cable_list(16, 2)})
         assert campaign.pick(max_order=most).settled
-        until(lambda: asked.done() or any(each.status().active for each in campaign.futures()))
-        assert not asked.done() and first.id not in [
-            each.id for each in campaign.futures() if each.status().active
-        ]
+
+        def has_begun_again():
+            statuses = (each.status() for each in campaign.futures())
+            return any(s.budget == 100_000 and s.id != first.id for s in statuses)
+
+        until(lambda: asked.done() or has_begun_again())
+        assert not asked.done()
         campaign.cancel()
         assert asked.result().stopped
 
