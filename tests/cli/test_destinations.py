@@ -1,5 +1,6 @@
 """No command destroys its input, an archive or a run's files, or drops what its file lacks."""
 
+import errno
 import os
 import shutil
 import sqlite3
@@ -12,7 +13,10 @@ import pytest
 
 from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.errors import Failure, ServiceError
+from fabricsearch.cli.file_names import WRITTEN
+from fabricsearch.cli.local.run import score_in
 from fabricsearch.client import InputError, Saved
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import SNAPSHOT, STATE, NewLog, numbers
 from fabricsearch.service.node.host.bundle import ClusterPlan
@@ -340,3 +344,20 @@ def test_an_export_to_a_folder_replaces_only_an_earlier_one(command, tmp_path, l
     refused = command(*export)
     assert refused.status == 2 and "cables.csv exists already" in refused.err
     assert {path: path.read_bytes() for path in out.iterdir()} == before
+
+
+def test_a_disk_that_fills_as_a_run_s_files_are_written_again_leaves_them_readable(
+    here, monkeypatch
+):
+    def fill_the_disk(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def contents():
+        return {path: path.read_bytes() for path in here.glob("out/*") if path.name in WRITTEN}
+
+    before = contents()
+    monkeypatch.setattr("fabricsearch.report.front_csv.front_csv", fill_the_disk)
+    with pytest.raises(OSError, match="No space"):
+        score_in(here / "out", Genome((Attached(400, 7), Upper(0, 400, 3, 3))), "ours", 1)
+    assert contents() == before and not [*here.glob("out/.*partial")]
+    assert Saved("out").status().state == "done"

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
@@ -17,6 +18,7 @@ from fabricsearch.service.common.versions import is_older, is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server import migrations
+from fabricsearch.service.server.api.origins import origin_in
 from fabricsearch.service.server.assembly import running
 from fabricsearch.service.server.migrations import Format, check_release, migrate
 from fabricsearch.service.server.standings import note_standing
@@ -24,6 +26,7 @@ from fabricsearch.simulate.result import SIMULATOR, STAGES
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 from tests.service.core.test_campaigns import api_of, put_away
+from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks, users
 from tests.service.simulation.world import campaign_named
@@ -171,3 +174,17 @@ async def test_each_migration_runs_once_and_is_recorded_only_when_it_is_complete
         await migrate(store)
         await migrate(store)
     assert (earlier.await_count, added.await_count) == (0, 2)
+
+
+@simulated()
+async def test_a_quote_that_an_upgrade_ended_before_it_reused_anything_passes_on_the_front(world):
+    first, new = await put_away(world, 40), campaign_named("quote", 40)
+    for worker in world.workers:
+        worker.kill()
+    waiting = await quote(world, first)
+    await world.upgrade()
+    api = api_of(world)
+    backend = SimpleNamespace(campaigns=api, store=api._store)
+    call = SimpleNamespace(team=None, campaigns=api, backend=backend)
+    direct, passed_on = [(await origin_in(call, each, new)).seeds for each in (first, waiting)]
+    assert direct and {seed.design for seed in direct} <= {seed.design for seed in passed_on}

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 
 import pytest
 
+from fabricsearch.service.node.deploy import backup, layout
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import prefix
-from tests.service.node.nodes import make_all_odd
+from tests.service.node.nodes import Nodes, make_all_odd
 from tests.service.node.test_backups import commit
 from tests.store.etcd_cluster import patiently
 
@@ -125,3 +128,24 @@ async def test_a_wrong_trust_of_full_stores_deletes_no_copy(cluster):
     nodes.start("n2")
     report = await nodes.reaches("n2", lambda each: each.serving or "stays out" in each.awaiting)
     assert not report.serving
+
+
+async def test_a_node_of_a_cluster_that_was_restored_full_rejoins(cluster, tmp_path):
+    """Such a store has only a note of its first era."""
+    old, new = await cluster(1, quota_mib=64), Nodes(tmp_path / "new")
+    for number in range(40):
+        await commit(old, puts=[(b"big/%d" % number, os.urandom(500_000))])
+    with (tmp_path / "backup").open("wb") as file:
+        await old.admin(backup.back_up, file)
+    old.kill()
+    settings = layout.Settings(tls=False, servers=1, quota_mib=8)
+    backup.restore(tmp_path / "backup", new.folder, free_addresses(3, 1), settings)
+    try:
+        new.found()
+        await new.serving()
+        new.kill("n3")
+        new.start("n3")
+        report = await new.reaches("n3", lambda each: each.serving or "stays out" in each.awaiting)
+        assert report.serving
+    finally:
+        new.kill()

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 from secrets import token_hex
+from typing import IO
 
 import msgspec
 from msgspec.structs import replace
@@ -54,7 +55,6 @@ from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.common.workers import ALL_BUSY, NO_WORKER, TASKS_ARE_OUT
 from fabricsearch.service.server.calibrating import load_calibrated
 from fabricsearch.service.system.files import (
-    atomic_file,
     atomic_path,
     discard_unfinished,
     pretty_json,
@@ -277,21 +277,36 @@ def _write_files(
     with_report: bool = True,
     with_bounds: bool = True,
 ) -> Status:
-    """A question adds no bounds, so their long file can be left as it is."""
+    """Replace no file until all are written, so that a full disk leaves the old ones readable.
+
+    A question adds no bounds, so their long file can be left as it is.
+    """
     from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
 
+    def create(name: str) -> IO[bytes]:
+        return replacing.enter_context(atomic_path(folder / name)).open("wb")
+
     def write_the_rest() -> None:
-        write_records(campaign, lambda name: atomic_file(folder / name), with_bounds)
-        write_atomically(folder / FRONT_CSV, front_csv(overview.front, overview.proposals).encode())
+        write_records(campaign, create, with_bounds)
+        with create(FRONT_CSV) as file:
+            file.write(front_csv(overview.front, overview.proposals).encode())
 
     overview = dataclasses.replace(campaign.whole_overview(), argument=str(folder))
     unfinished = replace(overview.status, state="running", message=message)
+    before = (folder / STATUS).read_bytes() if (folder / STATUS).exists() else b""
     write_atomically(folder / STATUS, pretty_json(unfinished))
-    if with_report:
-        write_report_file(overview, folder / REPORT, workers, campaign, write_the_rest)
-    else:
-        write_the_rest()
+    try:
+        with contextlib.ExitStack() as replacing:
+            if with_report:
+                write_report_file(overview, folder / REPORT, workers, campaign, write_the_rest)
+            else:
+                write_the_rest()
+            before = b""
+    except OSError:
+        if before:
+            write_atomically(folder / STATUS, before)
+        raise
     # The status comes last, because `done` vouches for the rest.
     write_atomically(folder / STATUS, pretty_json(overview.status))
     return overview.status

@@ -106,6 +106,11 @@ class ClusterPlan(_File, frozen=True, kw_only=True):
     """No longer among `nodes`, but still members when the plan was last changed."""
 
     @property
+    def is_restored(self) -> bool:
+        """Then even its first era is put on record, since its seeds may be used twice."""
+        return bool(self.jumps and self.seed_sha256)
+
+    @property
     def known_nodes(self) -> dict[str, Address]:
         return self.nodes | self.replaced
 

@@ -91,7 +91,7 @@ class Disk:
         self.whole = self.proven = False
         self.is_cut = False
         """It has a store or a log, but no log that can be read to its end."""
-        self._is_restored = bool(site.plan.jumps and site.plan.seed_sha256)
+        self._is_restored = site.plan.is_restored
         self._found_eras: dict[int, Era] = {}
         """Those that its files show, if it has reached one that it does not remember."""
         self.id = secrets.token_hex(8)

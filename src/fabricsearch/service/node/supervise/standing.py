@@ -102,9 +102,8 @@ class Standing:
 
     def _lacks_record(self, own: Agreement) -> bool:
         plan, era = self._site.plan, era_of(own.term)
-        is_restored = plan.jumps and plan.seed_sha256  # Its seeds may be used twice.
         recorded = (each.number for each in own.roster.eras if each.to is not None)
-        return bool(era or is_restored) and all(number < era for number in recorded)
+        return bool(era or plan.is_restored) and all(number < era for number in recorded)
 
     async def _check_is_no_offshoot(self, own: Agreement, peers: Iterable[Report]) -> None:
         for name in [peer.name for peer in peers if is_offshoot(own.roster, peer)]:

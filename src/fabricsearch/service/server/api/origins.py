@@ -51,7 +51,7 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
         return Origin(note, seeds, replace(bare, cable_lists=lists) if lists or is_named else None)
 
     if is_outdated((await campaigns.header(call.team, earlier)).simulators):
-        return afresh(*await _from_the_front(call, new, bare, own_seeds, with_textbook))
+        return afresh(*await _from_the_front(call, new, bare, seeds, with_textbook))
     if changed := changes_to_scores(old, new):
         note = f"No score can be reused, because {', '.join(changed[:5])} changed."
         return afresh(note + without_own, [])
@@ -118,12 +118,19 @@ async def _yet_to_take_over(store: Store, earlier: str) -> tuple[list[Inheritanc
 
 
 async def _from_the_front(
-    call: Call, new: Campaign, lineage: Inheritance, own_seeds: list[Task], with_textbook: bool
+    call: Call, new: Campaign, lineage: Inheritance, owed: list[Task], with_textbook: bool
 ) -> tuple[str, list[Task]]:
-    """Users' own wirings, then the fronts' members, and then those that were saved as failed."""
-    earlier = lineage.earlier
-    texts = [await call.campaigns.front(call.team, earlier, stage) for stage in STAGES]
-    fronts = [msgspec.json.decode(text, type=Front) for text in texts]
+    """Users' own wirings, then the fronts' members, and then those that were saved as failed.
+
+    What the earlier campaign had yet to take over, or was `owed` to score, counts as its own.
+    """
+
+    async def fronts_of(campaign: str) -> list[Front]:
+        texts = [await call.campaigns.front(call.team, campaign, stage) for stage in STAGES]
+        return [msgspec.json.decode(text, type=Front) for text in texts]
+
+    fronts = await fronts_of(earlier := lineage.earlier)
+    results = [member for front in reversed(fronts) for member in front.members]
     note = (
         "No score can be reused, because the earlier campaign is scored by"
         f" {' and '.join(front.simulator for front in fronts)}. The search starts from its front,"
@@ -133,11 +140,11 @@ async def _from_the_front(
     for link in lineage.before:
         with contextlib.suppress(NotFound):
             own = {r.key: r.design for r in await _own_results(call.backend, link.earlier)} | own
+            results += (r for front in (await fronts_of(link.earlier))[::-1] for r in front.members)
     names = names_by_key(await read_proposals(call.backend.store, earlier))
     seeds = [own_seed(design, key, names.get(key)) for key, design in own.items()]
-    seeds += [seed for seed in own_seeds if seed.key not in own]
+    seeds += [seed for seed in owed if seed.source == "user" and seed.key not in own]
     note += own_not_found(names, {seed.key for seed in seeds})
-    results = [member for front in reversed(fronts) for member in front.members]
     if any(front.failed for front in fronts):
         results += await _failed(call, earlier)
     members = {
@@ -145,7 +152,8 @@ async def _from_the_front(
         for result in results
         if result.key not in own and (with_textbook or not is_textbook(result))
     }
-    taken = await _that_fit([*seeds, *members.values()][:MOST_SEEDS], new)
+    unscored = (seed for seed in owed if seed.source != "user")
+    taken = await _that_fit([*seeds, *members.values(), *unscored][:MOST_SEEDS], new)
     if len(taken) < len(seeds):
         note += f" Only {len(taken):,} of your {len(seeds):,} own wirings are taken over."
     return note, taken
