@@ -62,7 +62,7 @@ then won on its hash seeds. In two campaigns of 100,000, such ties were 539 of 4
 re-checks, and 85 of 1,946 and 258 of 1,506 members. Their fine step times were as often above the twin's
 as below, and four in five were within 0.2%. The band now leaves them out, and both fronts would still match
 every member. The risk is a tie between unlike wirings that only the fine stage tells apart: in the second
-campaign, one tie in a hundred was 1.2 to 1.9% faster than its twin.
+campaign, one tie in a hundred was 1.2 to 1.9% faster than its twin. The rule [hid a best buy](bugs/screen-tie-hides-the-best.md), and 0.9.0 dropped it.
 
 ## When
 

@@ -13,3 +13,5 @@ Wrong guesses: A verdict of its own, which clients of 0.4.0 could not decode. An
 though 0.4.0 promises that it never comes below 10,000. `stopped_because` tells a script that nothing is left.
 
 Test: `tests/search/test_stalled.py`. Cost: none.
+
+Since 0.9.0 it is [`settled` however short](order-advised-beside-an-open-verdict.md).

@@ -14,6 +14,7 @@ from fabricsearch.decision.records import Front
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.progress import trust_section, trust_sentence
 from fabricsearch.report.terminal import rivals_view
+from fabricsearch.search.evidence import Missing
 from fabricsearch.service.common.room import Room
 from fabricsearch.store.base import StoreFull, Usage
 from tests.cli.test_client_commands import vendor_cable_list
@@ -81,3 +82,15 @@ def test_one_sentence_says_whether_to_order(verdict, is_settled, state):
     may_order = (verdict, is_settled, state) == ("settled", True, "done")
     assert said.startswith("You can order this: " if may_order else "Do not order yet: ")
     assert said.count(".") == 1
+
+
+@pytest.mark.parametrize("verdict", ["moving", "too_short"])
+@pytest.mark.parametrize("ending", ["budget", "minutes", "exhausted", "stalled"])
+@pytest.mark.parametrize("is_noise", [True, False])
+def test_no_order_is_advised_beside_a_verdict_that_is_not_settled(verdict, ending, is_noise):
+    missing = Missing(share=(0.01, 0.04), is_noise=is_noise, pick_gain=0, pick_may_change=False)
+    trust = trust_of([samples.result(1, 100, 1.0, 0.5, stage="screen")])
+    trust = replace(trust, verdict=verdict, missing=missing)
+    said = trust_sentence(samples.status(search=trust, stopped_because=ending))
+    assert said.startswith("Do not order yet: ")
+    assert not (trust.is_noisy and "search longer" in said)

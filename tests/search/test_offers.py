@@ -5,8 +5,10 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch, shares_of
 from tests.search.world import World, small_campaign
 
@@ -90,3 +92,45 @@ def test_a_search_that_tried_nothing_blames_no_limit_of_the_quote():
     search.extend(0)
     assert search.ask() is None and search.stopped_because == "budget"
     assert search.message.endswith("ran out before any wiring was scored")
+
+
+def run_with_a_refused_offer(campaign, budget, monkeypatch, spared=0):
+    """A limit refuses all wirings of the offer `dear`, but for its first few."""
+    monkeypatch.setattr("fabricsearch.search.proposer.MAX_FRUITLESS", 50)
+
+    def carry_out(task, search):
+        is_new = task.stage == "screen" and task.design.offer == "dear" and not task.key
+        if is_new and spent(world)["dear"] >= spared:
+            search.unbuildable(task, "max_cost")
+        else:
+            World.carry_out(world, task, search)
+
+    world, search = World(campaign), OfferSearch(campaign, budget)
+    world.carry_out = carry_out
+    while not search.stopped_because:
+        world.run(search, workers=8)
+    return search
+
+
+@pytest.mark.parametrize(("spared", "note"), [(0, "no wiring"), (3, "the search stalled")])
+def test_an_offer_that_has_run_dry_does_not_hold_up_the_verdict(monkeypatch, spared, note):
+    own_trust = Explorer.trust
+
+    def settled_at_its_budget(explorer):
+        trust = own_trust(explorer)
+        if explorer.stopped_because != "budget":
+            return trust
+        return replace(trust, verdict="settled", missing=None, open_families=[])
+
+    monkeypatch.setattr(Explorer, "trust", settled_at_its_budget)
+    campaign = with_offers(32, {"cheap": 16, "dear": 16}, max_tiers=2, nic_ports=1)
+    search = run_with_a_refused_offer(campaign, 120, monkeypatch, spared)
+    trust = search.trust()
+    assert (search.stopped_because, trust.verdict, trust.missing) == ("budget", "settled", None)
+    assert not trust.open_families and search.message.startswith(f"for offer dear, {note}")
+
+
+def test_an_offer_with_no_wiring_does_not_make_an_exhausted_search_stall(monkeypatch):
+    campaign = with_offers(8, {"cheap": 5, "dear": 16}, max_tiers=1, nic_ports=1)
+    search = run_with_a_refused_offer(campaign, 100_000, monkeypatch)
+    assert (search.stopped_because, search.trust().verdict) == ("exhausted", "settled")

@@ -119,14 +119,14 @@ def test_a_long_search_matches_wirings_that_it_never_found_and_that_lead_by_half
     assert matched_share(points_of(recheck(screen, fine)[0]), unfound) < 0.8
 
 
-def test_a_wiring_with_parts_that_do_nothing_cannot_reach_the_front_by_luck():
+def test_a_dearer_twin_is_rechecked_as_if_its_screen_did_not_tie():
     screen, fine = two_stages(0.05, 1)
-    twins = [replace(r, key=f"idle-{r.key}", cost=r.cost * 1.001) for r in front_of(screen)]
-    fine |= {twin.key: replace(twin, stage="fine") for twin in twins}
+    twins = [replace(r, key=f"twin-{r.key}", cost=r.cost * 1.001) for r in front_of(screen)]
+    fine |= {t.key: replace(t, stage="fine", step_time_s=0.96 * t.step_time_s) for t in twins}
     slower = [replace(twin, step_time_s=twin.step_time_s * 1.0001) for twin in twins]
-    for others, rechecked in [(twins, False), (slower, True)]:
-        saved, _ = recheck(screen + others, fine)
-        assert any(result.key.startswith("idle") for result in saved) == rechecked
+    truth = points_of(front_of(fine.values()))
+    for others in twins, slower:
+        assert matched_share(points_of(recheck(screen + others, fine)[0]), truth) >= 0.99
 
 
 def test_a_wiring_that_only_ties_with_an_unlike_one_is_rechecked_if_such_are_faster():
@@ -299,9 +299,7 @@ def test_a_member_stands_in_for_others_only_if_its_recheck_gave_scores():
     assert second.key != first.key and not rechecks.complete
 
 
-@pytest.mark.parametrize(
-    "screen_s", [8.805, pytest.param(8.8, marks=open_bug("fine-front-lacks-screened-wirings"))]
-)
+@pytest.mark.parametrize("screen_s", [8.805, 8.8])
 def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front(screen_s):
     screen = [scored(n, 100 + n, 10 - n / 100, 0.8) for n in range(200)]
     fine = {result.key: replace(result, stage="fine") for result in screen}
@@ -312,11 +310,12 @@ def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front(screen_
 
 def test_late_finds_do_not_wait_for_the_last_screen_or_behind_slow_wirings():
     rechecks = Rechecks()
-    for result in [scored("slow", 50, 9, 0.5), *(scored(n, 200 + n, 5, 0.5) for n in range(988))]:
+    early = [scored(n, 200 + n, 7 if n else 5, 0.5) for n in range(988)]
+    for result in [scored("slow", 50, 9, 0.5), *early]:
         rechecks.tell(result)
     rechecks.review(11)
     for number in range(10):
-        rechecks.tell(scored(f"late-{number}", 300 + number, 4.5, 0.5))
+        rechecks.tell(scored(f"late-{number}", 300 + number, 7 if number else 4.5, 0.5))
     rechecks.review(1)
     rechecks.request(replace(rechecks.queued()[0], stage="final"))
     assert (rechecks.pending, rechecks.pending_for_the_pick) == (4, 2)

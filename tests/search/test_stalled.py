@@ -30,15 +30,13 @@ def test_a_buyer_is_told_that_a_stalled_search_may_have_missed_wirings():
     assert "may be missing" in trust_sentence(samples.status(stopped_because="stalled"))
 
 
-@pytest.mark.parametrize(("least", "verdict"), [(SETTLED_EVALUATIONS, "too_short"), (1, "settled")])
-def test_an_exhausted_search_is_not_moving_and_settles_only_if_long(monkeypatch, least, verdict):
-    monkeypatch.setattr("fabricsearch.search.trust.SETTLED_EVALUATIONS", least)
+def test_an_exhausted_search_has_settled_however_short():
     world = World(small_campaign(gpus=8, server=2, ports=5, nic_ports=1, max_tiers=1))
     explorer = Explorer(world.campaign, 100_000)
     world.run(explorer, workers=8)
     trust = explorer.trust()
-    assert explorer.stopped_because == "exhausted"
-    assert (trust.verdict, trust.open_families) == (verdict, [])
+    assert explorer.stopped_because == "exhausted" and trust.evaluations < SETTLED_EVALUATIONS
+    assert (trust.verdict, trust.open_families) == ("settled", [])
 
 
 def test_a_search_stalls_only_once_it_has_tried_every_listed_wiring(monkeypatch):

@@ -117,6 +117,8 @@ class Contest:
         self._saved, self._is_open = Entrants.as_saved(estimates.rows), estimates.unscored(out)
         self._values, self._is_admitted = self._training(self._saved), self._admits(self._saved)
         """By their screens or bounds."""
+        self._is_candidate = ~(estimates.is_refused | estimates.among(out))
+        """A wiring that cannot be picked takes no other's place among the best."""
         self._floor_s = min((p.step_time_s for p in fine.wirings), default=0) * (1 - _FLOOR_SLACK)
         self._rechecked, self._shift, self._scatter = self._at_final()
         passes = [filters.admits(self._finals.get(p.key, p)) for p in fine.wirings]
@@ -269,8 +271,9 @@ class Contest:
         """Which are the best few screens within the gap, scored or not, or bounds among those."""
         estimates, is_first = self._estimates, np.zeros(len(self._values), np.bool_)
         within = self._within(max(_LEAST_GAP, 1 - self._least_share), self._best_fine * (1 - WORTH))
+        within &= self._is_candidate
         last = math.inf
-        for is_of_stage in estimates.is_untied, estimates.is_bound:
+        for is_of_stage in ~estimates.is_bound, estimates.is_bound:
             places = np.flatnonzero(within & is_of_stage & (self._values <= last))
             places = places[np.lexsort((estimates.rows["lot"][places], self._values[places]))]
             is_first[places[:FIRST_CHALLENGERS]] = True
@@ -293,8 +296,7 @@ class Contest:
             share = np.minimum(share, np.exp(-np.max(gains / delays[checked]) * delays))
         hoped[:, _TIME] = np.maximum(hoped[:, _TIME] * share, self._floor_s)
         bar = self._best_fine * (1 - MOST_REGRET) if math.isfinite(self._best_fine) else 0
-        passes = self._is_admitted.copy()
-        passes[estimates.places(self._out)] = False
+        passes = self._is_admitted & self._is_candidate
         best = values[passes & ~estimates.is_bound].min(initial=np.inf)
         leads = passes & (values <= np.where(estimates.is_bound, best * (1 - WORTH), best))
         return np.asarray(leads | self._could_win(self._saved.at(hoped), bar))

@@ -149,7 +149,8 @@ class Point(Struct, frozen=True):
 
     def noise(self, other: "Point") -> float:
         """The share by which two step times can differ through the simulator's error alone."""
-        return max(2 * math.hypot(self.error, other.error), RESOLUTION[self.result.stage])
+        least = max(RESOLUTION[self.result.stage], RESOLUTION[other.result.stage])
+        return max(2 * math.hypot(self.error, other.error), least)
 
     def resilience_noise(self, other: "Point") -> float:
         """The amount by which two resiliences can differ through the simulator's error alone."""
@@ -166,10 +167,14 @@ class Point(Struct, frozen=True):
         """Whether the simulator cannot tell their step times apart."""
         return math.isclose(self.step_time_s, other.step_time_s, rel_tol=self.noise(other))
 
+    def is_faster_than(self, other: "Point") -> bool:
+        """Whether its step is shorter, and no tie. Every view means this by "faster"."""
+        return self.step_time_s < other.step_time_s and not self.as_fast_as(other)
+
     def matches(self, other: "Point") -> bool:
         """Whether it is as fast and as resilient as another, within the simulator's error."""
-        fast_enough = self.step_time_s <= other.step_time_s or self.as_fast_as(other)
-        return fast_enough and self.resilience >= other.resilience - self.resilience_noise(other)
+        is_as_resilient = self.resilience >= other.resilience - self.resilience_noise(other)
+        return is_as_resilient and not other.is_faster_than(self)
 
     def ties_with(self, other: "Point") -> bool:
         """Whether it can tell neither step time nor resilience apart. Cost has no error."""

@@ -147,7 +147,10 @@ class Ranking:
 
     def with_cheaper_ties(self, point: Point, wirings: list[Point]) -> list[Point]:
         """The cheaper wirings that tie with `point`, cheapest first, and then `point`."""
-        ties = [p for p in wirings if p.cost < point.cost and not self.buys_more(point, p, 0)]
+        cheaper = (p for p in wirings if p.cost < point.cost)
+        ties = [
+            p for p in cheaper if not (self._trains_sooner(point, p) or self._is_safer(point, p))
+        ]
         return [*sorted(ties, key=lambda tie: tie.cost), point]
 
     def passing(self, filters: Filters = UNFILTERED) -> list[Point]:
@@ -183,16 +186,10 @@ class Ranking:
         """With the failures that the wiring's offer claims."""
         return self.campaign.failing_as(point.result.design.offer)
 
-    def buys_more(self, point: Point, base: Point, least: float = MATCH.resilience) -> bool:
-        """Whether it is faster or safer than another, by more than the error.
-
-        It is safer only if it also has over `least` more resilience.
-        """
-        ours, theirs = self.counts(point), self.counts(base)
-        if ours.useful_step_s < theirs.useful_step_s * (1 - point.noise(base)):
-            return True
-        gain = theirs.fragility - ours.fragility
-        return gain > least and gain > point.resilience_noise(base)
+    def buys_more(self, point: Point, base: Point) -> bool:
+        """Whether it is safer than another, or faster by a gain that failures do not take back."""
+        is_faster = point.is_faster_than(base) and self._trains_sooner(point, base)
+        return is_faster or self._is_safer(point, base, MATCH.resilience)
 
     def worthwhile(self, wirings: list[Point]) -> list[Point]:
         """The wirings that are non-dominated in cost, useful step and fragility."""
@@ -240,6 +237,15 @@ class Ranking:
             ranges[winner.key] = price, max(price, until)
             price, winner = max(price, until), wirings[index] if crossings else None
         return ranges
+
+    def _trains_sooner(self, point: Point, base: Point) -> bool:
+        """Whether its useful step is shorter by more than the error."""
+        return self.useful_step_s(point) < self.useful_step_s(base) * (1 - point.noise(base))
+
+    def _is_safer(self, point: Point, base: Point, least: float = 0) -> bool:
+        """Whether it is less fragile by more than the error, and by over `least`."""
+        gain = self.counts(base).fragility - self.counts(point).fragility
+        return gain > least and gain > point.resilience_noise(base)
 
     @cached_property
     def _serious(self) -> list[Point]:

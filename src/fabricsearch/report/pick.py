@@ -1,5 +1,6 @@
 """The recommendation: one wiring, what it gains, and whether to trust the search."""
 
+from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.capping import Caps
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
@@ -25,7 +26,7 @@ from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.progress import archived_notes, missing_notes, trust_sentence
 from fabricsearch.report.provisional import is_settled, provisional_notes, standing_notes
 from fabricsearch.report.rivals import beating
-from fabricsearch.simulate.survival import fails_over, why_ports_stop
+from fabricsearch.simulate.survival import fails_over, survives_dead_switch, why_ports_stop
 from fabricsearch.simulate.workload.memory import memory_notes
 
 
@@ -248,12 +249,21 @@ def _more_or_less(amount: float) -> str:
 
 
 def _risks(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
-    """The filter is advised only if it leaves a pick, on which a job stops less often."""
+    """What would stop a job on the pick, and the way to a wiring on which it would not."""
     if not (sentence := risk(ranking, pick)):
         return []
-    if not ranking.job_survives(pick) and any(map(ranking.job_survives, ranking.passing(filters))):
-        sentence += " To survive any switch, filter for a resilience of at least 0."
+    survivor = next(filter(ranking.job_survives, ranking.passing(filters)), None)
+    if survivor and not ranking.job_survives(pick):
+        sentence += f" To survive any switch, {_way_to_survive(ranking.campaign, survivor)}."
     elif not (pick.survives or fails_over(ranking.campaign_of(pick))):
         why = why_ports_stop(ranking.campaign_of(pick))
         sentence += f" {why}, even with a second one. With failover the pick may differ."
     return [sentence]
+
+
+def _way_to_survive(campaign: Campaign, survivor: Point) -> str:
+    """Resilience assumes failover, so a filter on it helps only if every offer has that."""
+    claimed = (campaign.failing_as(offer.name) for offer in campaign.offers)
+    if all(survives_dead_switch(False, each) for each in claimed):
+        return "filter for a resilience of at least 0"
+    return f"choose {survivor.name}, which costs {text.money(survivor.cost)}"

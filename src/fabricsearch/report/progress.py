@@ -174,15 +174,17 @@ def trust_sentence(status: Status, is_settled: bool = True) -> str:
         return "Do not order yet: the search is done, but this pick is provisional."
     if status.stopped_because == "exhausted":
         return "You can order this: the pick is settled, and no more wirings could be found."
-    search = "has stopped finding" if status.search and status.search.is_noisy else "has settled"
     return (
-        f"You can order this: the search {search} and the pick is settled, though a second seed is"
-        " wise before a large order."
+        "You can order this: the search has settled and the pick is settled, though a second seed"
+        " is wise before a large order."
     )
 
 
 def _doubt(status: Status) -> str:
-    """Why the search may have missed a better wiring, with the remedy."""
+    """Why the search may have missed a better wiring, with the remedy.
+
+    There is some doubt unless its verdict is `settled`.
+    """
     trust = status.search
     if status.state != "done":
         return "the search has not finished"
@@ -192,8 +194,8 @@ def _doubt(status: Status) -> str:
         return "some wirings could not be scored, so a better one may be missing"
     if status.stopped_because == "stalled":
         return "the search stalled and a better wiring may be missing, so try another seed"
-    if status.stopped_because == "exhausted" or (trust and trust.is_noisy):
-        return ""
+    if trust and trust.is_noisy:
+        return "noise kept the search from settling, so first compare another seed's pick"
     return {
         "settled": "",
         "moving": "the search had not settled, so search longer",

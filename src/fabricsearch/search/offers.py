@@ -28,6 +28,7 @@ T = TypeVar("T", Task, Result, Beaten, Unscored)
 _TURN = 64
 """Tasks in a row from one offer, since those that are leased together share their rivals."""
 _VERDICTS = "settled", "moving", "too_short"
+_STALLED = "the search stalled, so it may lack better wirings, which the verdict does not count"
 
 
 class OfferSearch:
@@ -178,23 +179,34 @@ class OfferSearch:
             return None
         if self.spent >= self.budget:
             return "budget"
-        return "stalled" if "stalled" in reasons.values() else "exhausted"
+        return "stalled" if "stalled" in map(reasons.get, self._with_wirings()) else "exhausted"
+
+    def _with_wirings(self) -> list[str]:
+        """The offers that have any, or else all."""
+        return [offer for offer, ledger in self.ledgers().items() if ledger] or [*self._explorers]
+
+    def _judged(self) -> list[str]:
+        """The offers on which the verdict rests. No longer search could settle a dry one."""
+        searching = [offer for offer in self._explorers if offer not in self._dry]
+        return searching or self._with_wirings()
 
     def trust(self) -> Trust:
-        """That of the least settled offer, with the counts and the lists of all."""
+        """That of the least settled offer that is judged, with the counts and the lists of all."""
         each = {offer: explorer.trust() for offer, explorer in self._explorers.items()}
         tried, on_front = Counter[str](), Counter[str]()
         for family in (family for trust in each.values() for family in trust.families):
             tried[family.name] += family.tried
             on_front[family.name] += family.on_front
-        worst = max(each.values(), key=_doubt)
-        missing = Missing.worst([trust.missing for trust in each.values() if trust.missing])
+        judged = {offer: each[offer] for offer in self._judged()}
+        judged |= {offer: trust for offer, trust in each.items() if trust.too_slow}
+        worst = max(judged.values(), key=_doubt)
+        missing = Missing.worst([trust.missing for trust in judged.values() if trust.missing])
         counts = "evaluations", "front_size", "new_members", "too_slow", "unchecked"
         return replace(
             worst,
             missing=missing and replace(missing, is_noise=worst.is_noisy),
             **{name: sum(getattr(trust, name) for trust in each.values()) for name in counts},
-            open_families=[f"{name} ({o})" for o, t in each.items() for name in t.open_families],
+            open_families=[f"{name} ({o})" for o, t in judged.items() for name in t.open_families],
             families=[Family(name, tried[name], count) for name, count in on_front.most_common()],
             beaten=[_under(offer, one) for offer, trust in each.items() for one in trust.beaten],
             unscored=[_under(offer, one) for offer, t in each.items() for one in t.unscored],
@@ -226,8 +238,13 @@ class OfferSearch:
 
     @property
     def message(self) -> str | None:
-        messages = ((offer, each.message) for offer, each in self._explorers.items())
-        return next((f"for offer {offer}, {text}" for offer, text in messages if text), None)
+        """It names each offer that has no wiring, or that stalled and is not judged."""
+        messages, judged = [], self._judged()
+        for offer, each in self._explorers.items():
+            has_stalled = offer not in judged and each.stopped_because == "stalled"
+            if text := each.message or (has_stalled and _STALLED):
+                messages.append(f"for offer {offer}, {text}")
+        return "; ".join(messages) or None
 
 
 def shares_of(budget: int, least: dict[str, int]) -> dict[str, int]:

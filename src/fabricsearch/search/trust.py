@@ -25,10 +25,8 @@ _CATCH_UP_EVERY = 8192
 
 
 def with_nothing_left(trust: Trust) -> Trust:
-    """A search that has tried every wiring is not moving, however late its finds came."""
-    is_long = trust.evaluations >= SETTLED_EVALUATIONS
-    verdict: Verdict = "settled" if is_long else "too_short"
-    return replace(trust, verdict=verdict, missing=None, open_families=[])
+    """A search that has tried every wiring has settled, however few or late its finds were."""
+    return replace(trust, verdict="settled", missing=None, open_families=[])
 
 
 class _EarlierFront:

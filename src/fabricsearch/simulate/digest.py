@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "4fb0f30c5002da0734ac2f5fc955ef6a"
+PROOF = "2ff226ee8d59dbe0e36c69fed0d04ef9"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -16,6 +16,7 @@ from fabricsearch.campaign.phases import weights_of
 from fabricsearch.fabric.growth.orders import Order
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, from_units
 from fabricsearch.simulate.result import PhaseScore, Result
+from fabricsearch.simulate.rounding import rounded
 
 Objectives = tuple[float, float]
 """A step time and a resilience."""
@@ -48,7 +49,7 @@ def with_phases(
     ]
     # Phases take the same short cuts and draws, so their errors do not cancel.
     error_s = step_s * step_s * math.fsum(of_rates)
-    return replace(
+    whole = replace(
         result,
         step_time_s=step_s,
         step_time_error_s=error_s if of_rates else None,
@@ -60,3 +61,4 @@ def with_phases(
             for each, order in zip(phases, orders, strict=True)
         ),
     )
+    return rounded(whole)

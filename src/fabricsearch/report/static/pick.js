@@ -35,8 +35,9 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
   const offer = (test) => marks.find((m) => test(m) && !marks.some((other) => beats(other, m)));
   const leastGain = (mark) =>
     Math.max(2 * Math.hypot(mark.resilience_error, pick.resilience_error), alike_resilience);
+  const isShorter = (mark, step) => mark[step] < pick[step] * (1 - noise(mark, pick, resolution));
   const buysMore = (mark) =>
-    mark.useful_step_s < pick.useful_step_s * (1 - noise(mark, pick, resolution)) ||
+    (isShorter(mark, "step_time_s") && isShorter(mark, "useful_step_s")) ||
     mark.fragility < pick.fragility - leastGain(mark);
   return Object.entries({
     Recommended: pick,

@@ -14,14 +14,7 @@ import numpy as np
 
 from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.search.race.regression import Regression, Sample
-from fabricsearch.search.race.table import (
-    Mask,
-    Places,
-    Tables,
-    Values,
-    cheapest_of_ties,
-    places_of,
-)
+from fabricsearch.search.race.table import Mask, Places, Tables, Values, places_of
 
 _LEAST_DELAY = 0.03
 """It is added to every delay, since the fabric holds up even the fastest wiring."""
@@ -123,8 +116,11 @@ class Estimates:
         return latest[places]
 
     def unscored(self, out: Iterable[str]) -> Mask:
-        """Which wirings could be scored further, but for those that are `out` or idle twins."""
-        is_open = (self.is_bound & ~self.is_refused) | self.is_untied
+        """Which wirings could be scored further, but for those that are `out`.
+
+        A screen that ties with a cheaper one stays open, since other draws may load other links.
+        """
+        is_open = ~self.is_refused
         is_open[np.concatenate([self.screened_bounds, self.checked, self.places(out)])] = False
         return is_open
 
@@ -209,14 +205,6 @@ class Estimates:
         places = np.flatnonzero(is_first)
         lots = self.rows["lot"][places].astype(np.uint64) << np.uint64(32)
         return np.sort(lots | places.astype(np.uint64)).astype(np.uint32).astype(np.intp)
-
-    @cached_property
-    def is_untied(self) -> Mask:
-        """Which are screens, and no dearer twins of another with side links that do nothing."""
-        screens = np.flatnonzero(~self.is_bound & ~self.is_refused)
-        untied = np.zeros(len(self.keys), np.bool_)
-        untied[screens[cheapest_of_ties(self.points[screens], self.rows["frame"][screens])]] = True
-        return untied
 
     @cached_property
     def _of_tightness(self) -> Regression | None:

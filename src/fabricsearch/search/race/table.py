@@ -8,15 +8,11 @@ from itertools import compress
 from typing import Any
 from zlib import crc32
 
-import msgspec
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.family import family_of
-from fabricsearch.search.front import Point, Points, point_of
+from fabricsearch.search.front import Point, point_of
 from fabricsearch.search.race.traits import TRAITS, traits_of
 from fabricsearch.simulate.result import SCREENS, Result, Stage
 
@@ -33,7 +29,6 @@ _ROW = np.dtype(
         ("order_cost", "<f8"),
         ("lost", "<f8"),  # The time lost to failures, for each unit of useful time.
         ("work_s", "<f4"),
-        ("frame", "<u4"),
         ("kind", "<u4"),  # Its family.
         ("lot", "<u4"),  # Its place in a random order that is the same in every process.
         ("is_bound", "?"),
@@ -41,11 +36,8 @@ _ROW = np.dtype(
         ("traits", "<f2", TRAITS),
     ]
 )
-_PACK = struct.Struct(f"<8df3I??{2 * TRAITS}s").pack
+_PACK = struct.Struct(f"<8df2I??{2 * TRAITS}s").pack
 _POINT = struct.Struct("<3d")
-_ENCODE = msgspec.msgpack.Encoder().encode
-_DIGITS = 9
-"""Scores that agree so far are a tie, as the order of a sum moves their last bits."""
 
 
 class Tables:
@@ -160,7 +152,6 @@ def _row_of(result: Result, point: Point, lost: float) -> bytes:
         point[0] if result.order_cost is None else result.order_cost,
         lost,
         result.work_s or 0,
-        _frame_of(result.design) if result.stage == "screen" else 0,
         crc32(family_of(result.design).encode()),
         crc32(result.key.encode()),
         result.stage == "bound",
@@ -172,23 +163,3 @@ def _row_of(result: Result, point: Point, lost: float) -> bytes:
 def places_of(keys: Iterable[str], places: dict[str, int]) -> Places:
     """The places of those keys that have one."""
     return np.array([places[key] for key in keys if key in places], np.intp)
-
-
-def cheapest_of_ties(points: Points, frames: NDArray[np.uint32]) -> Places:
-    """The wirings that cost least among those of their frame, step time and resilience.
-
-    The others differ only in side links that do nothing, so they could win only by luck.
-    """
-    scores = points[:, 1:].round(_DIGITS)
-    order = np.lexsort((points[:, 0], scores[:, 1], scores[:, 0], frames))
-    starts = np.ones(len(order), dtype=np.bool_)
-    starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1) | (np.diff(frames[order]) != 0)
-    costs = points[order, 0]
-    return np.sort(order[costs <= costs[starts][np.cumsum(starts) - 1]])
-
-
-def _frame_of(design: Design) -> int:
-    """It is the same for genomes that differ only in their side links, and in every process."""
-    if not isinstance(design, Genome):
-        return crc32(_ENCODE(design))
-    return crc32(_ENCODE([replace(t, dimensions=()) if t.dimensions else t for t in design.tiers]))
