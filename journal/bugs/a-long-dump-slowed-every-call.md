@@ -19,6 +19,8 @@ Processor time of the primary, in ms, with one standby on a busy machine, in one
 
 At first PostgreSQL planned the recursive query anew for each call. Ending old snapshots was no option, since they are the administrator's dumps.
 
-**Test.** `test_a_long_snapshot_makes_no_call_read_more` in `tests/store/test_postgres.py` counts the blocks that are read.
+Our first index on `head` was by the revision itself. Each commit then took a new row, and on a full tablespace all 556 deletions failed, since `head` could not grow. Its key is now a 256th of the revision, so that nearly all updates stay in place.
 
-**Cost.** A read takes 4 µs more for each key. The dead rows still take space until the snapshot ends, and a range passes over keys that were deleted since it began. `head` is no longer updated in place, so it relies on autovacuum as `entries` does.
+**Tests.** `test_a_long_snapshot_makes_no_call_read_more` in `tests/store/test_postgres.py` counts the blocks that are read, and the one before it holds the size of `head`.
+
+**Cost.** A read takes 4 µs more for each key. The dead rows still take space until the snapshot ends, and a range passes over keys that were deleted since it began.

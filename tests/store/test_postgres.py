@@ -338,6 +338,16 @@ async def test_a_full_database_reads_and_deletes_and_is_not_ready(cluster):
         assert not await store.can_commit()
 
 
+async def test_the_head_needs_no_more_room_so_that_a_full_disk_takes_deletions(cluster):
+    database = cluster(standbys=0, settings="autovacuum = off")
+    size = "SELECT pg_relation_size('fabricsearch.head'), pg_indexes_size('fabricsearch.head')"
+    before = database.sql(size, database="fabric")
+    async with database.store("one-copy") as store:
+        for _ in range(1000):
+            await patiently(store.commit, put(b"key"))
+    assert database.sql(size, database="fabric") == before
+
+
 async def test_a_long_snapshot_makes_no_call_read_more(cluster):
     database = cluster(standbys=0)
 

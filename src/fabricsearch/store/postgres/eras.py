@@ -13,7 +13,7 @@ _COLUMNS = """
     name::text, split_part(run, '/', 3),
     coalesce(lead(began_after) OVER (ORDER BY number), revision)
 """
-_ERAS = f"SELECT {_COLUMNS} FROM eras, {HEAD} ORDER BY number"
+_ERAS = f"SELECT {_COLUMNS} FROM eras, head ORDER BY number"
 _IS_PRESENT = "(SELECT run = this_run() FROM eras ORDER BY number DESC LIMIT 1)"
 _ERAS_IF_PRESENT = f"SELECT {_COLUMNS}, {_IS_PRESENT} FROM eras, {HEAD} ORDER BY number"
 _TIMELINE = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"

@@ -4,7 +4,8 @@ ALTER TABLE cluster ADD PRIMARY KEY (format);
 CREATE UNIQUE INDEX newest_first ON entries (key, revision DESC);
 ALTER TABLE entries REPLICA IDENTITY USING INDEX newest_first, DROP CONSTRAINT entries_pkey;
 
-ALTER TABLE head ADD PRIMARY KEY (revision), SET (vacuum_truncate = false);
+ALTER TABLE head ADD stretch bigint PRIMARY KEY DEFAULT 0, SET (vacuum_truncate = false);
+ALTER TABLE head ALTER stretch DROP DEFAULT;
 
 DROP TABLE barriers;
 DROP FUNCTION this_run, enter_era, commit_if;

@@ -10,13 +10,15 @@ $$;
 CREATE FUNCTION enter_era() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     latest bigint;
+    locked tid;
     clock bigint := extract(epoch FROM clock_timestamp() - '2020-01-01 UTC') * 1000000;
 BEGIN
-    SELECT revision INTO latest FROM head ORDER BY revision DESC LIMIT 1 FOR UPDATE;
+    SELECT revision, ctid INTO latest, locked FROM head ORDER BY stretch DESC LIMIT 1 FOR UPDATE;
     IF (SELECT run FROM eras ORDER BY number DESC LIMIT 1) IS DISTINCT FROM this_run() THEN
         INSERT INTO eras (number, run, began_after)
             SELECT coalesce(max(number), 0) + 1, this_run(), latest FROM eras;
-        UPDATE head SET revision = greatest(latest, clock) WHERE revision = latest;
+        latest := greatest(latest, clock);
+        UPDATE head SET revision = latest, stretch = latest / 256 WHERE ctid = locked;
     END IF;
 END $$;
 
@@ -43,11 +45,12 @@ CREATE PROCEDURE commit_if(
     OUT holds boolean, OUT latest bigint
 ) LANGUAGE plpgsql AS $$
 DECLARE
+    locked tid;
     freed_bytes bigint;
     deleted bigint;
 BEGIN
     SET LOCAL synchronous_commit = off;
-    SELECT revision INTO latest FROM head ORDER BY revision DESC LIMIT 1 FOR UPDATE;
+    SELECT revision, ctid INTO latest, locked FROM head ORDER BY stretch DESC LIMIT 1 FOR UPDATE;
     holds := NOT EXISTS (
         SELECT FROM unnest(guard_starts, guard_ends, guard_values) AS guard(start, stop, expected)
         WHERE expected IS DISTINCT FROM (SELECT value FROM entries_in(start, stop) LIMIT 1)
@@ -68,9 +71,9 @@ BEGIN
             INSERT INTO entries SELECT key, latest, value
                 FROM unnest(put_keys, put_values) AS put(key, value)
             RETURNING octet_length(key) + octet_length(value) AS size_bytes
-        ) UPDATE head SET revision = latest,
+        ) UPDATE head SET revision = latest, stretch = latest / 256,
             used_bytes = used_bytes - freed_bytes + (SELECT coalesce(sum(size_bytes), 0) FROM added)
-        WHERE revision = latest - 1;
+        WHERE ctid = locked;
     END IF;
     COMMIT;
 END $$;

@@ -22,8 +22,8 @@ from fabricsearch.store.postgres.standbys import REPORTS, Report, Standbys
 
 Row = tuple[Any, ...]
 
-HEAD = "(SELECT * FROM head ORDER BY revision DESC LIMIT 1) AS head"
-"""Its one row, found without a look at the old ones that a long snapshot keeps."""
+HEAD = "(SELECT * FROM head ORDER BY stretch DESC LIMIT 1) AS head"
+"""It passes over the old rows that a long snapshot keeps. Format 1 has only the plain table."""
 _CONNECTING = {
     "client_encoding": "utf8",
     "connect_timeout": "5",

@@ -13,7 +13,7 @@ from fabricsearch.store.base import Entry, Unavailable
 from fabricsearch.store.postgres.database import Database
 from fabricsearch.store.postgres.eras import Era, eras_in
 from fabricsearch.store.postgres.finder import LONGEST_S, Finder
-from fabricsearch.store.postgres.session import HEAD, Session, explained
+from fabricsearch.store.postgres.session import Session, explained
 
 FORMAT = 2
 """0.8.0 wrote format 1, which a backup reads as it is and a server upgrades."""
@@ -23,7 +23,7 @@ _AGAIN_S = 1.0
 _TYPES = ["bytea", "bytea", "bigint"]
 _SUM_UP = """
     INSERT INTO head
-    SELECT %s, coalesce(sum(octet_length(key) + octet_length(value)), 0) FROM entries
+    SELECT %s, coalesce(sum(octet_length(key) + octet_length(value)), 0), 0 FROM entries
 """
 _FIRST_ERA = "INSERT INTO eras (number, run, began_after) VALUES (1, this_run(), %s)"
 _SERVERS_OF_FORMAT_1 = """
@@ -142,7 +142,7 @@ async def snapshot(session: Session) -> AsyncIterator[Copy]:
     with explained():
         async with connection.transaction(), connection.cursor() as cursor:
             await cursor.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-            [(revision,)] = await session.rows(f"SELECT revision FROM {HEAD}")
+            [(revision,)] = await session.rows("SELECT revision FROM head")
             eras = await eras_in(session)
             async with cursor.copy(f"COPY ({query}) TO STDOUT BINARY") as copy:
                 copy.set_types(_TYPES)
