@@ -30,5 +30,5 @@ A barrier used to fail at once if too few copies were reported. It now looks aga
 
 ## What is left
 
-An old disk passes if a standby that lags as far follows it, and no host that has the commits can be reached or is listed. That takes two failures of three machines.
+An old disk passes if a standby that lags as far follows it, and no host that has the commits can be reached or is listed. With all hosts listed, that takes two failures of three machines. The old disk and that standby then look exactly like a sound pair after a restart, so the only cure is to wait for the third.
 PostgreSQL's own first checkpoint is streamed over the standbys' logs before any server connects, which we cannot prevent.

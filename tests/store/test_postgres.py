@@ -196,6 +196,19 @@ async def test_a_standby_that_lags_does_not_vouch_for_an_old_disk(cluster, caplo
         await assert_no_answer(store)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/what-counts-as-a-standby.md")
+async def test_nor_does_it_while_the_standby_that_has_the_commits_is_down(cluster):
+    database = cluster()
+    database.detach(1)
+    await saved_since_a_copy(database)
+    database.kill(2)
+    await to_thread(database.roll_back, 0)
+    database.attach(1)
+    async with database.store() as store:
+        for _ in range(40):
+            await assert_no_answer(store)
+
+
 async def test_a_standby_that_has_diverged_is_no_copy_and_blocks_nothing(cluster):
     """It reports the old primary's longer log until it hangs up, which a proxy puts off here."""
     database = cluster()
