@@ -71,5 +71,6 @@ Small tenants are the dear ones, since a job on few servers gets up to 32 draws.
 
 ## Left open
 
+- [Seven more rules](bugs/screen-misjudges-tenants.md) for the screen gained nothing.
 - Each tenant's runs route the whole mix again. Sharing a draw between them would divide the routing by their number.
 - A neighbour with over 80,000 tasks runs with fewer micro-batches, so its gradients come [more often, and thinner](bugs/long-neighbours-send-too-often.md).

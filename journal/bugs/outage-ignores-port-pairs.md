@@ -8,6 +8,8 @@ Cause: outages looked only at islands. The scores have a second rule for ports t
 
 Fix: two GPUs that had all their ports are parted unless some position joins them. The search for pairs groups the second leaves by the positions that they leave, and counts one of each group.
 
-Tests: the first four in `tests/simulate/test_one_failure.py`. They hold every switch's outage against the scores, and the worst pair against all pairs, on random wirings.
+A sweep of 300 irregular wirings then showed a second difference. Outages kept the larger sets of like GPUs, and in two wirings lost more servers than the scores, once 20 GPUs for 6. They now use the scores' search for the least loss.
+
+Tests: the first five in `tests/simulate/test_one_failure.py`. They hold every switch's outage against the scores, and the worst pair against all pairs, on random wirings.
 
 Cost: a table of every GPU's ports for each outage.

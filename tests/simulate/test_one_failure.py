@@ -6,12 +6,16 @@ import numpy as np
 import pytest
 
 from fabricsearch.decision.downtime import downtime
+from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.reach import EXACT_LOSSES
+from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.damage import with_links_down
+from tests.fabric.campaigns import cable_list
 from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import PACKED, plain, random_trials, trials_of
 from tests.simulate.test_outages import SWAP, planes
 from tests.simulate.test_tenants import DENSE, MOE, mix
+from validation.screen.cases import random_case
 
 FAILS_OVER = {"failures": {"port_failover": True}}
 NEAR = plain("near", 1e-6, "0-15", "16-31", 1e9)
@@ -24,6 +28,15 @@ def test_a_switch_cuts_off_as_many_gpus_in_an_outage_as_in_the_scores(seed):
     tried = np.array([trials.outage([name]).gpus_cut_off for name in trials.names[64:]])
     assert ((tried > 0) == (scored > 0)).all()
     assert sorted(tried)[-EXACT_LOSSES:] == sorted(scored)[-EXACT_LOSSES:]
+
+
+@pytest.mark.parametrize("seed", [*range(20), 51, 93])
+def test_so_does_a_switch_of_an_irregular_wiring(seed):
+    campaign, graph = random_case(seed)
+    trials = Trials(campaign, CableList(cable_list(graph)))
+    scored = trials.evaluator.outages(trials.candidate).reach.gpus_cut_off
+    tried = np.array([trials.outage([name]).gpus_cut_off for name in trials.names[graph.gpus :]])
+    assert ((tried > 0) == (scored > 0)).all() and tried.max() == scored.max()
 
 
 @pytest.mark.parametrize("seed", range(0, 40, 2))

@@ -11,8 +11,10 @@ from fabricsearch.decision.downtime import downtime
 from fabricsearch.simulate.fine import tenants
 from fabricsearch.simulate.workload.drained import drained_placement, missing_hosts
 from fabricsearch.simulate.workload.traffic import placement
+from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import plain, random_job, trials_of
 from tests.simulate.test_tenants import DENSE, mix, read
+from validation.screen.tenants import slowdowns
 
 TRUNK = [(f"gpu{g}", f"leaf{g // 8 % 2}", 1) for g in range(64)] + [("leaf0", "leaf1", 1)]
 """Servers take two leaves in turn, which one link of 12.5 GB/s joins."""
@@ -114,3 +116,9 @@ def test_the_year_s_stops_count_every_tenant(seed):
     trials = trials_of(TRUNK, *jobs, mix(*members), failures=rates)
     found = downtime(scores(trials, "screen"), trials.campaign)
     assert found.stops == pytest.approx(0.5 * 65 * len(members) / 4, rel=1e-4)
+
+
+@open_bug("screen-misjudges-tenants")
+def test_the_screen_is_near_the_final_slowdown_of_scattered_tenants():
+    screen, final = zip(*slowdowns(20), strict=True)
+    assert screen == pytest.approx(final, rel=0.15)

@@ -2,11 +2,12 @@
 
 As for one switch in `losses` and `pairing`, two members are *parted* if they shared an island and
 now share none. Where ports pair by position, two GPUs that had all their ports must share one in
-the same position. Here the larger sets of like members stay, which is nearly always the least loss.
+the same position. The fewest servers are lost that leave no two members parted.
 """
 
 from collections.abc import Iterable
 from functools import cached_property, reduce
+from itertools import compress
 from operator import or_
 from typing import NamedTuple
 
@@ -16,9 +17,13 @@ from numpy.typing import NDArray
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.graph import Graph, Integers, components, count_distinct, gpu_rows
+from fabricsearch.fabric.losses import most_kept
 from fabricsearch.fabric.positions import EMPTY, most_ports, of_ports, port_rows
 
 Flags = NDArray[np.bool_]
+
+_MOST_KINDS = 256
+"""Among more kinds of member, the larger sets stay, and no lesser loss is searched for."""
 
 
 class _Touched(NamedTuple):
@@ -110,17 +115,33 @@ class Parting:
         return _Members(gpus, kind, [*map(_Touched._make, kinds)])
 
     def _lose(self, members: _Members, wanted: Integers, lost: Flags) -> None:
-        """Add to `lost` what parts the `wanted` members."""
+        """Add to `lost` what parts the `wanted` members, none of whose servers it has yet."""
         kind = members.kind[wanted]
-        kinds, example, counts = np.unique(kind, return_index=True, return_counts=True)
-        of_kind = np.split(wanted[np.argsort(kind, kind="stable")], counts.cumsum()[:-1])
-        kept: list[_Touched] = []
+        numbers, example, counts = np.unique(kind, return_index=True, return_counts=True)
+        servers = wanted[np.argsort(kind, kind="stable")] * members.gpus // self._size
+        of_kind, kinds = (
+            np.split(servers, counts.cumsum()[:-1]),
+            [members.kinds[n] for n in numbers],
+        )
+        before, kept, has_choice = lost.copy(), list[_Touched](), False
         for each in np.lexsort((example, -counts)).tolist():
-            servers, own = of_kind[each] * members.gpus // self._size, members.kinds[kinds[each]]
-            if own.before and (not own.after or any(map(own.is_parted_from, kept))):
-                lost[servers] = True
-            elif not lost[servers].all():
+            if (own := kinds[each]).is_parted_from(own) or any(map(own.is_parted_from, kept)):
+                lost[of_kind[each]], has_choice = True, has_choice or bool(own.after)
+            elif not lost[of_kind[each]].all():
                 kept.append(own)
+        if has_choice and len(kinds) <= _MOST_KINDS:
+            lost[:] = before | _least_lost(kinds, of_kind, lost & ~before)
+
+
+def _least_lost(kinds: list[_Touched], servers: list[Integers], lost: Flags) -> Flags:
+    """Each kind is in some `servers`. It is enough to do without the `lost` ones."""
+    sets = [_bits(np.unique(own).tolist()) for own in servers]
+    rifts = [
+        (own, reduce(or_, compress(sets, map(kind.is_parted_from, kinds)), 0))
+        for kind, own in zip(kinds, sets, strict=True)
+    ]
+    kept = most_kept([rift for rift in rifts if rift[1]], len(lost), int((~lost).sum()))
+    return np.array([not kept >> server & 1 for server in range(len(lost))]) if kept else lost
 
 
 def live_ports(gpus: Integers, leaf: Integers, gbps: Integers, damaged: Graph) -> Flags:
@@ -160,5 +181,5 @@ def _by_member(member: Integers, island: Integers, members: int) -> Integers:
     return table
 
 
-def _bits(islands: Iterable[int]) -> int:
-    return reduce(or_, (1 << island for island in islands if island != EMPTY), 0)
+def _bits(numbers: Iterable[int]) -> int:
+    return reduce(or_, (1 << number for number in numbers if number != EMPTY), 0)

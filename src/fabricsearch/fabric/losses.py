@@ -153,7 +153,9 @@ class Losses:
         for member, parted in self._parted(down, after, strays):
             rifts[parted] |= self._servers_of(member)
         sides = [(own, self._folded(parted)) for parted, own in rifts.items()]
-        return self._servers - _most_kept(sides, self._servers, self._servers - lost)
+        return min(
+            lost, self._servers - most_kept(sides, self._servers, self._servers - lost).bit_count()
+        )
 
     def parts_any(self, down: int, after: Int32s, strays: Iterable[int] = ()) -> bool:
         """Whether `least` is above 0, which is much quicker to tell."""
@@ -176,7 +178,7 @@ class Losses:
     def least_of(self, rifts: Iterable[tuple[Integers, Integers]]) -> int:
         """The servers to lose if each rift parts one set of members from another."""
         sides = [(self._all_servers(one), self._all_servers(other)) for one, other in rifts]
-        return self._servers - _most_kept(sides, self._servers, 0)
+        return self._servers - most_kept(sides, self._servers, 0).bit_count()
 
     @cached_property
     def _leaves(self) -> list[list[int]]:
@@ -217,9 +219,12 @@ class Losses:
         return reduce(or_, shifted) & (1 << self._servers) - 1
 
 
-def _most_kept(rifts: list[tuple[int, int]], servers: int, kept: int) -> int:
-    """A *rift* is two sets of servers, of which one must go whole. So many can surely be `kept`."""
-    alive = (1 << servers) - 1
+def most_kept(rifts: list[tuple[int, int]], servers: int, kept: int) -> int:
+    """A *rift* is two sets of servers, of which one must go whole.
+
+    Returns the largest set that it finds to keep, or the empty one if none has more than `kept`.
+    """
+    alive, best = (1 << servers) - 1, 0
     for one, other in rifts:
         alive &= ~(one & other)
     choices, looks = [(alive, 0)], _LEAST_LOOKS + _LOOKS_A_RIFT * len(rifts)
@@ -228,8 +233,8 @@ def _most_kept(rifts: list[tuple[int, int]], servers: int, kept: int) -> int:
         if alive.bit_count() <= kept:
             continue
         if place == len(rifts):
-            kept = alive.bit_count()
+            kept, best = alive.bit_count(), alive
             continue
         left = sorted((alive & ~side for side in rifts[place]), key=int.bit_count)
         choices += [(each, place + 1) for each in ([alive] if alive in left else left)]
-    return kept
+    return best
