@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from difflib import get_close_matches
 from itertools import accumulate, groupby
+from typing import NamedTuple
 
 from fabricsearch.campaign.checks import check_workload
 from fabricsearch.campaign.errors import Problem
@@ -14,6 +15,15 @@ from fabricsearch.campaign.traffic import AnyWorkload, Mix
 from fabricsearch.campaign.workload import ServerShare, Tenancy, Workload
 
 MAX_TENANTS = 48
+
+
+class _Run(NamedTuple):
+    """Equal neighbours in a mix's list, which are one tenant."""
+
+    jobs: list[AnyWorkload]
+    """Each begins a server."""
+    names: dict[str, str]
+    """The members that it stands for, by their names in a result."""
 
 
 def jobs_of(campaign: Campaign) -> tuple[AnyWorkload, ...]:
@@ -32,35 +42,35 @@ def with_tenants(campaign: Campaign) -> Campaign:
 def tenants_of(mix: Mix, campaign: Campaign) -> list[AnyWorkload]:
     """They take whole servers in turn, and share the mix's weight by their GPUs.
 
-    Equal neighbours in the list are one tenant with `copies`, if each copy then begins a server.
-    A stored mix with no room for that was accepted with copies that share servers, and keeps them.
+    Equal neighbours in the list are one tenant with `copies`, of which each member begins a server.
+    A stored mix with no room for that was accepted with members that share servers, and keeps them.
     """
-    cluster, (jobs, names) = campaign.cluster, _laid_out(mix, campaign, may_straddle=False)
-    if sum(_servers(job, cluster) for job in jobs) > _all_servers(cluster):
-        jobs, names = _laid_out(mix, campaign, may_straddle=True)
-    firsts = accumulate((_servers(job, cluster) for job in jobs), initial=0)
+    cluster, runs = campaign.cluster, _runs(mix, campaign, may_straddle=False)
+    if _all_needed(runs, cluster) > _all_servers(cluster):
+        runs = _runs(mix, campaign, may_straddle=True)
+    firsts = accumulate((_servers(job, cluster) for run in runs for job in run.jobs), initial=0)
     shares = tuple(
-        ServerShare(first, job.gpus, *server_layout(job, cluster))
-        for first, job in zip(firsts, jobs, strict=False)
+        tuple(ServerShare(next(firsts), job.gpus, *server_layout(job, cluster)) for job in run.jobs)
+        for run in runs
     )
+    jobs = [_as_copies(run.jobs) for run in runs]
     gpus, tenants = sum(job.gpus for job in jobs), list[AnyWorkload]()
-    for place, (job, own) in enumerate(zip(jobs, names, strict=True)):
-        tenant = job.with_derived(name=next(iter(own)), weight=mix.weight * (job.gpus / gpus))
-        tenants.append(tenant.as_tenant(Tenancy(mix.name, own, place, shares)))
+    for place, (job, (_, names)) in enumerate(zip(jobs, runs, strict=True)):
+        tenant = job.with_derived(name=next(iter(names)), weight=mix.weight * (job.gpus / gpus))
+        tenants.append(tenant.as_tenant(Tenancy(mix.name, names, place, shares)))
     return tenants
 
 
 def servers_needed(mix: Mix, campaign: Campaign) -> int:
     """By all its tenants. It fits if the cluster has so many."""
-    jobs, _ = _laid_out(mix, campaign, may_straddle=False)
-    return sum(_servers(each, campaign.cluster) for each in jobs)
+    return _all_needed(_runs(mix, campaign, may_straddle=False), campaign.cluster)
 
 
 def fits(mix: Mix, campaign: Campaign, may_straddle: bool = False) -> bool:
     """Whether its tenants have room, and each one's groups fit its servers."""
-    cluster, (jobs, _) = campaign.cluster, _laid_out(mix, campaign, may_straddle)
-    return sum(_servers(job, cluster) for job in jobs) <= _all_servers(cluster) and not any(
-        any(check_workload(0, job, cluster)) for job in jobs
+    cluster, runs = campaign.cluster, _runs(mix, campaign, may_straddle)
+    return _all_needed(runs, cluster) <= _all_servers(cluster) and not any(
+        any(check_workload(0, _as_copies(run.jobs), cluster)) for run in runs
     )
 
 
@@ -86,7 +96,7 @@ def check_room(campaign: Campaign) -> Iterator[Problem]:
     cluster, names = campaign.cluster, Counter(each.name for each in campaign.workloads)
     for index, mix in _mixes(campaign):
         path = "workloads", index, "together"
-        names.update(own := [name for each in _laid_out(mix, campaign, False)[1] for name in each])
+        names.update(own := [name for run in _merged(mix, campaign) for name in run.names])
         for name in (name for name in own if names[name] > 1):
             yield Problem(path, f"results would call two things {name!r}; rename one of them")
         if (servers := servers_needed(mix, campaign)) > _all_servers(cluster):
@@ -101,38 +111,27 @@ def _mixes(campaign: Campaign) -> list[tuple[int, Mix]]:
     return [(index, each) for index, each in enumerate(campaign.workloads) if isinstance(each, Mix)]
 
 
-def _laid_out(
-    mix: Mix, campaign: Campaign, may_straddle: bool
-) -> tuple[tuple[AnyWorkload, ...], tuple[dict[str, str], ...]]:
-    """Each tenant's job, and by their names in a result the members that it stands for.
-
-    Groups are aligned only if the servers suffice for that.
-    """
-    cluster, named = campaign.cluster, {each.name: each for each in campaign.workloads}
-    members = [named[name] for name in mix.together]
-    jobs, names = zip(*_merged(mix.name, members, cluster, may_straddle), strict=True)
-    if sum(_servers(job, cluster) for job in jobs) > _all_servers(cluster):
-        members = [_on_whole_servers(job, cluster) for job in members]
-        jobs, names = zip(*_merged(mix.name, members, cluster, may_straddle), strict=True)
-    return jobs, names
+def _runs(mix: Mix, campaign: Campaign, may_straddle: bool) -> list[_Run]:
+    """Groups are aligned only if the servers suffice for that."""
+    cluster, runs = campaign.cluster, list(_merged(mix, campaign))
+    if may_straddle:
+        runs = [_Run([_as_copies(jobs)], names) for jobs, names in runs]
+    if _all_needed(runs, cluster) > _all_servers(cluster):
+        runs = [_Run([_on_whole_servers(j, cluster) for j in jobs], names) for jobs, names in runs]
+    return runs
 
 
-def _merged(
-    mix: str, members: list[AnyWorkload], cluster: Cluster, may_straddle: bool
-) -> Iterator[tuple[AnyWorkload, dict[str, str]]]:
-    seen = Counter[str]()
+def _merged(mix: Mix, campaign: Campaign) -> Iterator[_Run]:
+    named, seen = {each.name: each for each in campaign.workloads}, Counter[str]()
 
-    def kind(member: tuple[int, AnyWorkload]) -> object:
-        place, job = member
-        return job.model_dump(exclude={"name", "weight"}) if isinstance(job, Workload) else place
+    def kind(member: tuple[int, str]) -> object:
+        job = named[member[1]]
+        return job.model_dump(exclude={"name", "weight"}) if isinstance(job, Workload) else member
 
-    for _, run in groupby(enumerate(members), kind):
-        equal = [job for _, job in run]
-        is_one = may_straddle or _begin_servers(equal, cluster)
-        for own in [equal] if is_one else [[job] for job in equal]:
-            seen.update(unlike := [*dict.fromkeys(each.name for each in own)])
-            names = {f"{mix}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike}
-            yield _as_copies(own), names
+    for _, equal in groupby(enumerate(mix.together), kind):
+        jobs = [named[name] for _, name in equal]
+        seen.update(unlike := [*dict.fromkeys(each.name for each in jobs)])
+        yield _Run(jobs, {f"{mix.name}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike})
 
 
 def _as_copies(equal: list[AnyWorkload]) -> AnyWorkload:
@@ -140,12 +139,8 @@ def _as_copies(equal: list[AnyWorkload]) -> AnyWorkload:
     return job.with_derived(gpus=count * job.gpus, copies=count * job.copies) if equal[1:] else job
 
 
-def _begin_servers(equal: list[AnyWorkload], cluster: Cluster) -> bool:
-    """Whether each of some equal jobs would begin a server as a copy, even with hosts out."""
-    used, block = layout = server_layout(equal[0], cluster)
-    may_shift = block < used and cluster.gpus_per_host < cluster.gpus_per_server
-    is_whole = equal[0].gpus % used == 0 and not may_shift
-    return is_whole and server_layout(_as_copies(equal), cluster) == layout
+def _all_needed(runs: list[_Run], cluster: Cluster) -> int:
+    return sum(_servers(job, cluster) for run in runs for job in run.jobs)
 
 
 def _on_whole_servers(job: AnyWorkload, cluster: Cluster) -> AnyWorkload:
