@@ -21,7 +21,7 @@ No copy is made if the best of each offer passes the filter, since a cap only ma
 The cost is a new quote's, for each cap that binds: its time, and its room in the store. `python -m benchmarks.buyer SIZE cap` ran once at each size, with 600 evaluations. A new cap took 6 s at 288 GPUs on four cores, where nothing kept it, and 14 to 16 s at 16,416 on seven. The same cap again took 0.2 s at most. A campaign of 100,000 was not timed.
 Where no copy can be made, as for a viewer or an archive, the pick is provisional.
 
-Left as it was: `--max-watts` filters the parts that are cheapest over the fabric's life, as the manual says. Every campaign has power, so the same cure would copy a campaign for each such question.
+`--max-watts` had the same fault, and has [since got the same cure](power-filter-goes-by-the-price.md).
 
 ## A refusal quoted the usual order
 

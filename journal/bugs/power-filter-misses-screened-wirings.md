@@ -14,6 +14,6 @@ Wrong guess: that it takes a front of four objectives. No front can serve every 
 
 The fix: each question [re-checks its own challengers](../challengers.md), whatever its filters. Where nothing can be scored, the pick is called provisional.
 
-Left as it was: the search breeds nothing for a power filter. `limits.max_watts` makes it do so.
+A power filter now also [tries cooler parts](power-filter-goes-by-the-price.md). The search still breeds nothing for it, which `limits.max_watts` makes it do.
 
 Tests: `test_a_power_limit_finds_the_wiring_that_was_only_screened` in `tests/report/test_question.py`, and `tests/cli/test_questions.py`.

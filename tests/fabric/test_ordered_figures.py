@@ -5,16 +5,24 @@ from collections import Counter
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
+from fabricsearch.campaign.claims import stated_claims
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.claims import Claim
+from fabricsearch.decision.filters import UNFILTERED
 from fabricsearch.decision.orders import Orders
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.order.stored import unpacked
 from fabricsearch.fabric.textbook import textbook_builds
+from fabricsearch.report.claims import Trial, _margins
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.history.load.inputs import make_spec
 
+GENOME = Genome((Attached(200, 16, stride=8), Upper(0, 400, 1, 1)))
 RATES = {"sw16": 0.005, "sw32": 0.2}
 
 
@@ -31,7 +39,7 @@ def test_each_phase_s_power_and_the_failure_rates_are_those_of_the_order_s_lines
     for switch, watts in zip(spec["hardware"]["switches"], (320, 640), strict=True):
         switch |= {"watts": watts, "failures_per_year": RATES[switch["name"]]}
     evaluator = Evaluator(parsed(spec | {"growth": {"max_moved_cables": 0}}))
-    candidate = evaluator.prepare(Genome((Attached(200, 16, stride=8), Upper(0, 400, 1, 1))))
+    candidate = evaluator.prepare(GENOME)
     screen, order = (evaluator.score(candidate, stage) for stage in ("screen", "order"))
     priced, bought, watts = Orders([order]).priced(screen), Counter(), 0
     items = unpacked(order.order.layout, candidate.wiring.graph).items
@@ -54,3 +62,26 @@ def test_a_price_that_is_no_floor_has_every_figure_of_its_order(feature):
         with suppress(Unbuildable):
             orders.append(evaluator.score(evaluator.rebuild(build.genome), "order"))
     assert orders and all(order.is_as_priced for order in orders)
+
+
+def test_a_claimed_rate_is_weighed_by_the_parts_of_the_order():
+    def offered(rate):
+        spec = make_spec("claimed", 1, gpus=128, feature="shuffles") | {"limits": {}}
+        spec["hardware"]["switches"][1]["failures_per_year"] = rate
+        offers = [{"name": name, "hardware": spec["hardware"]} for name in "AB"]
+        return parsed({k: v for k, v in spec.items() if k != "hardware"} | {"offers": offers})
+
+    def training_cost(campaign):
+        evaluator = Evaluator(own := campaign.for_offer("A"))
+        candidate = evaluator.prepare(replace(GENOME, offer="A"))
+        screen, order = (evaluator.score(candidate, stage) for stage in ("screen", "order"))
+        [point] = points([Orders([order]).priced(screen)])
+        return point.result, Ranking(own, [point]).training_cost(point, 3000)
+
+    campaign = offered(0.2)
+    (wiring, _), (_, bar) = training_cost(campaign), training_cost(offered(2))
+    stated = next(each for each in stated_claims(campaign) if each.offer == "A")
+    claim = Claim(offer="A", field=stated.name, stated=stated.value, rival="B", rivals=0.2)
+    own = campaign.for_offer("A")
+    trial = Trial(stated, claim, own, [wiring], 3000, UNFILTERED, bar, is_winner=True)
+    assert _margins(trial)(2.0) == pytest.approx(0, abs=1e-9 * bar)

@@ -44,6 +44,7 @@ def usual_build(
 
     usual = named_baseline(family, campaign)
     key, cost = usual.candidate.wiring.key, text.money(usual.candidate.bill.cost)
+    cost = f"at least {cost}" if usual.candidate.bill.may_cost_more else cost
     overview = _first_shown(source) if shown else None
     results = shown(overview) if shown and overview else []
     results = [result for result in results if result.design.offer == campaign.offer_named()]

@@ -180,7 +180,7 @@ class Evidence:
             self.rechecks[stage] |= results
         for order in other.orders.by_key.values():
             self.orders.add(order)
-        self._reprice(self.orders.by_key)
+        self._reprice({*other.orders.by_key, *other.rechecks["fine"], *other.rechecks["final"]})
 
     def _reprice(self, keys: Collection[str]) -> None:
         for results in self.rechecks.values():

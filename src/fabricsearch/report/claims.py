@@ -118,10 +118,25 @@ def _first_try(value: float, end: float) -> float:
 
 def _margins(trial: Trial) -> Callable[[Value], float]:
     """For each value of the claim, by how much the winner's training then costs less."""
+    from fabricsearch.fabric.order.fitted import Fitted
+    from fabricsearch.fabric.pricing.catalogue import Catalogue
+    from fabricsearch.simulate.ordering import fitted_in, rates_of  # Servers load no solver.
+
+    ordered = {each.key: each for each in trial.wirings if each.order}
+    fitted: dict[str, Fitted] = {}
 
     @cache
     def scored(value: Value) -> list[Result | None]:
-        return _afresh(trial, trial.stated.changed(trial.campaign, value))
+        campaign = trial.stated.changed(trial.campaign, value)
+        return [own and with_rates(own, campaign) for own in _afresh(trial, campaign)]
+
+    def with_rates(result: Result, campaign: Campaign) -> Result:
+        """A part's rate counts for as many as the wiring's order has, and not its price."""
+        if not (result.failure_rates and (saved := ordered.get(result.key))):
+            return result
+        if saved.key not in fitted:
+            fitted[saved.key] = fitted_in(saved.design, trial.campaign)
+        return replace(result, failure_rates=rates_of(fitted[saved.key], Catalogue(campaign)))
 
     @cache
     def margin(value: Value) -> float:

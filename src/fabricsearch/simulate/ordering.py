@@ -3,11 +3,13 @@
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.canonical import Wiring
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import FaultyOrder
+from fabricsearch.fabric.order.fitted import Fitted
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
@@ -51,27 +53,37 @@ def with_totals(
         from_units(each, MONEY_UNITS) for each in (totals.cost, order.floor, *totals.paid)
     )
     last = totals.fitted[-1]
-    has_modules = any(kind == "module" for kind, _ in last.parts)
     installed = tuple(
         Installed(
             from_units(each.milliwatts, POWER_UNITS),
             each.copper_links,
-            each.optics if has_modules else None,
+            each.optics if last.has_modules else None,
         )
         for each in totals.fitted
     )
-    in_hosts = last.host_ends if has_modules else {}  # Without `optics`, one rate stands for all.
-    rates = failure_rates(last.parts, in_hosts, catalogue) if catalogue.has_own_rates else None
     return replace(
         result,
         cost=cost,
         order_cost=order_cost(totals.order, totals.cost),
         watts=installed[-1].watts,
-        failure_rates=rates,
+        failure_rates=rates_of(last, catalogue),
         order=SavedOrder(
             floor, order.is_optimal, tuple(paid), layout, installed, result.is_as_priced
         ),
     )
+
+
+def rates_of(fitted: Fitted, catalogue: Catalogue) -> dict[str, float] | None:
+    """Return the `failure_rates` of those parts. With no modules, one stands for all optics."""
+    in_hosts = fitted.host_ends if fitted.has_modules else {}
+    return failure_rates(fitted.parts, in_hosts, catalogue) if catalogue.has_own_rates else None
+
+
+def fitted_in(design: Design, campaign: Campaign) -> Fitted:
+    """Solve a wiring's order again, and return all the parts that it installs."""
+    candidate = assemble(design, campaign, catalogue := Catalogue(campaign))
+    order = solve_order(candidate, catalogue, campaign)
+    return check_order(order, candidate.wiring, campaign).fitted[-1]
 
 
 def recounted(saved: Result, wiring: Wiring, campaign: Campaign) -> Result:

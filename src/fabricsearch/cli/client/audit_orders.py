@@ -1,6 +1,8 @@
 """Seat and recount a campaign's saved orders. Nothing is solved or priced again."""
 
 from collections.abc import Iterator
+from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -11,19 +13,33 @@ from fabricsearch.fabric.assemble import compact_of_design
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.order.columns import require
+from fabricsearch.service.system.lifetime import map_in_parallel
+from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.ordering import recounted
 from fabricsearch.simulate.result import SIMULATOR, Result
+
+_AT_ONCE = 64
+"""One process takes so many. A plain quote has fewer, and so starts none."""
 
 
 def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
     """One sentence for each saved order that fails its check."""
-    campaign = source.input()
-    for saved in log:
-        if saved.stage == "order" and saved.outcome == "scored":
-            try:
-                _recount(saved, source.complete(saved.design), campaign)
-            except InputError as fault:
-                yield f"Order {saved.key}: {fault}"
+    orders = (each for each in log if each.stage == "order" and each.outcome == "scored")
+    jobs = [(saved, source.complete(saved.design)) for saved in orders]
+    shares = [jobs[start : start + _AT_ONCE] for start in range(0, len(jobs), _AT_ONCE)]
+    check = partial(_problems, source.input())
+    each = map_in_parallel(usable_cores(), check, shares) if shares[1:] else map(check, shares)
+    return chain.from_iterable(each)
+
+
+def _problems(campaign: Campaign, jobs: list[tuple[Result, Design]]) -> list[str]:
+    problems = []
+    for saved, design in jobs:
+        try:
+            _recount(saved, design, campaign)
+        except InputError as fault:
+            problems.append(f"Order {saved.key}: {fault}")
+    return problems
 
 
 def _recount(saved: Result, design: Design, campaign: Campaign) -> None:

@@ -423,7 +423,11 @@ class Source(ABC):
         members = [replace(m, design=whole.get(m.key, m.design)) for m in overview.front.members]
         front = replace(overview.front, members=members)
         verdicts = [*map(self._whole, overview.verdicts)]
-        orders = [self.saved_order(each.key) or each for each in overview.orders]
+        if overview.status.archived:
+            orders = [self.saved_order(each.key) or each for each in overview.orders]
+        else:  # There may be thousands.
+            keys = {each.key for each in overview.orders}
+            orders = [each for each in self.results("order") if each.key in keys] if keys else []
         return dataclasses.replace(
             overview, front=front, marked=own, verdicts=verdicts, orders=orders
         )

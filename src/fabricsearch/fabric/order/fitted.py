@@ -22,6 +22,10 @@ class Fitted(NamedTuple):
     copper_links: int
     optics: Optics
 
+    @property
+    def has_modules(self) -> bool:
+        return any(kind == "module" for kind, _ in self.parts)
+
 
 def fitted(
     order: Order,

@@ -8,6 +8,7 @@ import asyncio
 from bisect import bisect_right
 from collections.abc import Iterable
 from itertools import compress
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,10 +21,11 @@ from fabricsearch.decision.ranking import contender_table
 from fabricsearch.search.front import non_dominated
 from fabricsearch.service.log.batch import ROW, Rows
 from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.server.reader.edition import Runs
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Store
 
-_RESULT = msgspec.json.Decoder(Result)
+_RESULT, _ENCODE = msgspec.json.Decoder(Result), msgspec.json.encode
 
 
 class Scored:
@@ -94,11 +96,40 @@ def contenders_among(lines: list[bytes], orders: Orders, campaign: Campaign) -> 
     return [by_key[point.key][1] for point in kept]
 
 
-def as_shown(lines: Iterable[bytes], orders: Orders, after: int = 0) -> list[bytes]:
-    """Those that were saved after a position, `priced`: by cost, then step time, then key."""
-    results = (orders.priced(_RESULT.decode(line)) for line in lines)
-    newer = sorted(
-        (result for result in results if result.position > after),
-        key=lambda result: (result.cost, result.step_time_s, result.key),
-    )
-    return list(map(msgspec.json.encode, newer))
+class _Member(NamedTuple):
+    cost: float | None
+    step_time_s: float | None
+    key: str
+    position: int
+    line: bytes
+
+
+class Shown:
+    """Turns saved lines into `priced` ones. It keeps the last, since a front changes little."""
+
+    def __init__(self) -> None:
+        self._saved: dict[bytes, Result] = {}
+        self._members: dict[tuple[bytes, bool], _Member] = {}
+        self._runs = Runs()
+
+    def lines(self, saved: list[bytes], orders: Orders) -> list[bytes]:
+        """Return them by cost, then step time, then key."""
+        return [member.line for member in self._sorted(saved, orders)]
+
+    def parts(self, saved: list[bytes], orders: Orders, after: int) -> list[bytes]:
+        """Return those that were saved after a position, with commas between, in parts."""
+        members = self._sorted(saved, orders)
+        if after:
+            return [b",".join(member.line for member in members if member.position > after)]
+        first_bytes = bytes.fromhex("".join(member.key[:2] for member in members))
+        return self._runs.of([member.line for member in members], first_bytes)
+
+    def _sorted(self, saved: list[bytes], orders: Orders) -> list[_Member]:
+        self._saved = {line: self._saved.get(line) or _RESULT.decode(line) for line in saved}
+        known, self._members = self._members, {}
+        for line, result in self._saved.items():
+            if not (member := known.get(name := (line, result.key in orders.by_key))):
+                own = orders.priced(result)
+                member = _Member(own.cost, own.step_time_s, own.key, own.position, _ENCODE(own))
+            self._members[name] = member
+        return sorted(self._members.values())

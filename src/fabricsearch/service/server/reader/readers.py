@@ -25,7 +25,6 @@ from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.reader.index import Wanted, find_in_store
 from fabricsearch.service.server.reader.past import Past
-from fabricsearch.service.server.reader.payable import as_shown
 from fabricsearch.service.server.reader.prefix import START, Prefix, check_same, with_cursor
 from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.service.server.reader.tally import Tally
@@ -182,7 +181,7 @@ class Readers:
         if orders.by_key and stage in SCORED_STAGES:
             async with self._noting_damage(campaign):
                 lines = await view.payable_front(stage, tally, orders)
-            members = [b",".join(as_shown(lines, orders, held))]
+            members = view.shown["front", stage].parts(lines, orders, held)
         else:
             members = part.members_after(held) if held else part.members()
         return Edition(campaign, stage, last, [head + b"[", *members, b"]" + tail], cursor)
@@ -215,7 +214,7 @@ class Readers:
         async with self._noting_damage(campaign):
             orders = view.tally.overruling(view.tally.position)
             lines = await view.contenders(stage)
-        return as_shown(lines, orders) if orders.by_key else lines
+        return view.shown["contenders", stage].lines(lines, orders) if orders.by_key else lines
 
     async def segments(self, team: str | None, campaign: str) -> list[tuple[int, str]]:
         """The last position and the digest of each that a new breeder would start from."""

@@ -2,7 +2,6 @@
 
 from bisect import bisect
 from collections.abc import Iterable
-from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -23,11 +22,10 @@ from fabricsearch.service.log.batch import (
 )
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
+from fabricsearch.service.server.reader.edition import Runs
 from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, SIMULATOR, Result, Stage
 
-_RUN_ENDS_BELOW = 6
-"""Of a key's first byte. So runs have about 40 members, and a change moves no other run."""
 Stamp = tuple[int, int]
 """How many results a stage has in a prefix, and the position of the last order that overrules."""
 _RESULT = msgspec.json.Decoder(Result)
@@ -62,7 +60,7 @@ class StageTally(Struct, dict=True):
             lines[:] = migrated(lines)
         self._waiting: list[Page] = []
         self._waiting_rows = 0
-        self._runs: dict[tuple[bytes, ...], bytes] = {}
+        self._runs = Runs()
         self._members: list[bytes] | None = None
 
     def add(self, page: Page, has_front: bool) -> None:
@@ -87,13 +85,8 @@ class StageTally(Struct, dict=True):
         """The front as JSON with commas between, in parts: by cost, then step time, then key."""
         self.settle()
         if self._members is None:
-            lines = self.front_lines
-            keys = np.frombuffer(self._rows()["key"].tobytes(), np.uint8)[::16]
-            ends = (np.flatnonzero(keys[:-1] < _RUN_ENDS_BELOW) + 1).tolist()
-            runs = [(*lines[start:end], b"") for start, end in pairwise([0, *ends])]
-            runs.append(tuple(lines[ends[-1] if ends else 0 :]))
-            self._runs = {run: self._runs.get(run) or b",".join(run) for run in runs}
-            self._members = list(self._runs.values())
+            first_bytes = self._rows()["key"].tobytes()[::16]
+            self._members = self._runs.of(self.front_lines, first_bytes)
         return self._members
 
     def members_after(self, position: int) -> list[bytes]:
@@ -157,7 +150,7 @@ class Tally(Struct, dict=True):
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
             self.stages.setdefault(stage, StageTally())
-        self._overruling: list[Result] = []
+        self._overruling = Orders()
         self._orders_read = 0
 
     @classmethod
@@ -180,18 +173,20 @@ class Tally(Struct, dict=True):
         return steps
 
     def overruling(self, upto: int) -> Orders:
-        """The orders up to a position that fail, or that may differ from their prices."""
+        """The orders up to a position that fail, or that may differ from their prices.
+
+        What it returns never changes, so that a reader may hold it while the tally grows.
+        """
         lines = self.stages["order"].marked
         new = [*map(_RESULT.decode, lines[self._orders_read :])]
         if doubtful := [order for order in new if not order.is_as_priced]:
             finals = self._finals_if_old(doubtful[0])
-            self._overruling += Orders(
-                order
-                for order in doubtful
-                if order.key not in finals or order.overrules(finals[order.key])
-            ).by_key.values()
+            due = (o for o in doubtful if o.key not in finals or o.overrules(finals[o.key]))
+            self._overruling = Orders([*self._overruling.by_key.values(), *due])
         self._orders_read = len(lines)
-        return Orders(order for order in self._overruling if order.position <= upto)
+        if self._overruling.position <= upto:
+            return self._overruling
+        return Orders(each for each in self._overruling.by_key.values() if each.position <= upto)
 
     def _finals_if_old(self, order: Result) -> dict[str, Result]:
         """Release 0.8.0's orders do not say whether they are as priced, but final scores do."""

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
@@ -22,7 +22,7 @@ from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.service.server.reader.contenders import Weigher
 from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
 from fabricsearch.service.server.reader.milestones import milestone_before, milestone_of
-from fabricsearch.service.server.reader.payable import Scored, contenders_among, front_among
+from fabricsearch.service.server.reader.payable import Scored, Shown, contenders_among, front_among
 from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
@@ -77,6 +77,8 @@ class View:
         """Those of the stretch before the summary that was read last."""
         self._earlier_span, self._reading_earlier = range(0), asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
+        self.shown = defaultdict[tuple[str, Stage], Shown](Shown)
+        """For each stage's `front` and its `contenders`, once orders overrule prices."""
         self._scored = {
             stage: Scored(store, campaign, header.partitions, stage) for stage in SCORED_STAGES
         }
