@@ -19,7 +19,7 @@ Fix: a campaign is stored with [a record of what was derived](../stated-and-deri
 A blank removes a value. A job that has a layout today is complete only if it states one. The answer says which rates followed, which did not, and which jobs are gone.
 Without a record, the future is worked out under both readings, and refused with the fields in which they differ.
 
-Left as it was: a model's `config` is not stored, so a future that changes only `seq_len` keeps the window that the config gave for today's length. Without a record, layouts that `auto` gave count as listed.
+A model's `config` is not stored, but one of its sizes follows `seq_len`: the window that stands for chunked attention. So the record has the chunks' size too. Without a record, that window counts as stated, and layouts that `auto` gave count as listed.
 
 Test: `tests/campaign/test_stated.py` holds random changes against random files that were edited by hand.
 

@@ -203,6 +203,20 @@ def test_offers_with_unlike_host_links_keep_what_0_7_0_assumed():
     assert "host_gbps" not in values["cluster"]
 
 
+@pytest.mark.parametrize("window", [None, 300])
+def test_the_window_of_a_config_with_chunks_follows_the_length(window):
+    config = {"model_type": "llama4_text", "num_hidden_layers": 8, "hidden_size": 2048}
+    config |= {"intermediate_size": 8192, "num_attention_heads": 16, "vocab_size": 32000}
+    model = {"config": config | {"attention_chunk_size": 1024}, "seq_len": 1024, "window": window}
+    file = FILE | {"workloads": [DENSE | {"model": model}]}
+    then = read(file)
+    for seq_len in 4096, 2048:
+        changes = job("dense", model={"seq_len": seq_len})
+        then = future(stored(then), changes)
+        assert not unlike(then, read(by_hand(file, changes)))
+    assert then.workloads[0].model.window == (window or 600)
+
+
 def calibrated():
     rates = job("dense", gpu_tflops=400, attention_tflops=200)
     file = by_hand(by_hand(FILE, rates), job("moe", gpu_tflops=300) | {"cluster": {"gpu": "h100"}})

@@ -15,7 +15,9 @@ from fabricsearch.campaign.inputs import read_input
 _SHOWN = 60
 
 
-class _Sequence(Section):
+class Length(Section):
+    """A model's `seq_len`, read before the rest of it."""
+
     seq_len: Count
 
 
@@ -30,13 +32,20 @@ def models_with_configs(values: object) -> dict[FieldPath, dict[str, Any]]:
     }
 
 
-def expand_configs(values: object, folder: Path | None) -> list[Problem]:
-    """In place. Paths start from `folder`, and with none no file is opened."""
+def expand_configs(
+    values: object, folder: Path | None, chunks: dict[FieldPath, int] | None = None
+) -> list[Problem]:
+    """In place. Paths start from `folder`, and with none no file is opened.
+
+    `chunks` gets the size of attention's chunks, for each workload whose window follows from that.
+    """
     problems = []
     for path, model in models_with_configs(values).items():
         try:
             config = _read(_contents(model.pop("config"), folder), model.pop("ignore_keys", None))
             sizes = config.sizes(_seq_len(model))
+            if chunks is not None and config.attention_chunk_size and not model.get("window"):
+                chunks[path[:2]] = config.attention_chunk_size
             model |= {name: size for name, size in sizes.items() if model.get(name) is None}
         except InputError as error:
             problems += [Problem(path, text) for text in error.problems]
@@ -73,7 +82,7 @@ def _contents(config: object, folder: Path | None) -> object:
 
 def _seq_len(model: dict[str, Any]) -> int:
     try:
-        return _Sequence.model_validate({"seq_len": model.get("seq_len")}).seq_len
+        return Length.model_validate({"seq_len": model.get("seq_len")}).seq_len
     except ValidationError:
         return 1  # The model is refused when it is made, with a message that names the field.
 

@@ -10,10 +10,11 @@ from typing import Any
 from pydantic import ValidationError
 
 from fabricsearch.campaign.compare import differences
-from fabricsearch.campaign.configs import expand_configs
+from fabricsearch.campaign.configs import Length, expand_configs
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.hardware import PART_LISTS, Cluster
+from fabricsearch.campaign.hub_config import window_like
 from fabricsearch.campaign.layouts import Derive, expand_layouts
 from fabricsearch.campaign.load import Check, campaign_in
 from fabricsearch.campaign.model import Campaign
@@ -21,8 +22,10 @@ from fabricsearch.campaign.presets import GPUS
 from fabricsearch.campaign.stated import (
     Values,
     as_stated,
+    chunked_jobs,
     fitted_fields,
     least_stated,
+    with_chunks,
     with_fitted,
 )
 from fabricsearch.campaign.workload import Workload
@@ -112,14 +115,14 @@ def parse_future(
             raise InputError(*map(document.message, problems))
         future = future.with_derived(derived=None)
     if changes:
-        future = _with_notes(today, future)
+        future = with_chunks(_with_notes(today, future), chunked_jobs(today))
     name = PurePath(source).stem if future.name == today.name else future.name
     name = "".join(filter(str.isprintable, name)).strip()[:_NAME_LENGTH]
     return future.with_derived(name=name or "future")
 
 
 def _changed(stated: Values, changes: Values, document: _Changes, today: Campaign) -> Any:
-    """Fitted rates keep their proportion to the cluster's, unless the changes state them."""
+    """Fitted rates keep their proportion to the cluster's, and chunks keep their size."""
     fitted, cluster = fitted_fields(today), today.cluster
     with suppress(ValidationError):  # The future is refused for that mistake later.
         values = document.laid_over(stated["cluster"], changes.get("cluster") or {}, ("cluster",))
@@ -128,7 +131,20 @@ def _changed(stated: Values, changes: Values, document: _Changes, today: Campaig
         for name in set(fitted.get(job["name"], ())).intersection(_RATES):
             if job.get(name):
                 job[name] = _in_proportion(job[name], today.cluster, cluster)
+    for name, size in chunked_jobs(today).items():
+        [model] = (job["model"] for job in stated["workloads"] if job["name"] == name)
+        with suppress(ValidationError):
+            model["window"] = window_like(size, _seq_len(name, model, changes))
     return document.laid_over(stated, changes)
+
+
+def _seq_len(name: str, model: Values, changes: Values) -> int:
+    """That of the named job once it is changed. Raises ValidationError."""
+    listed = changes.get("workloads")
+    for job in listed if isinstance(listed, list) else ():
+        if isinstance(job, dict) and job.get("name") == name and isinstance(job.get("model"), dict):
+            model = model | job["model"]
+    return Length.model_validate({"seq_len": model["seq_len"]}).seq_len
 
 
 def _in_proportion(tflops: float, old: Cluster, new: Cluster) -> float:

@@ -139,7 +139,7 @@ class HubConfig(BaseModel):
         """Three layers of four have chunks."""
         layers, window = self.num_hidden_layers, self.sliding_window
         if self.attention_chunk_size:
-            window = _window_like(self.attention_chunk_size, seq_len)
+            window = window_like(self.attention_chunk_size, seq_len)
             count = sum(self.no_rope_layers) if self.no_rope_layers else layers - layers // 4
         elif self.model_type.startswith("qwen"):
             count = max(0, layers - self.max_window_layers) if self.use_sliding_window else 0
@@ -178,7 +178,7 @@ class HubConfig(BaseModel):
         )
 
 
-def _window_like(chunk: int, seq_len: int) -> int:
+def window_like(chunk: int, seq_len: int) -> int:
     """The sliding window that leaves out as many attention scores as such chunks do."""
     whole, rest = divmod(seq_len, chunk)
     return seq_len - math.isqrt(seq_len**2 - whole * chunk**2 - rest**2)

@@ -17,7 +17,7 @@ from fabricsearch.campaign.derive import derive_workload
 from fabricsearch.campaign.document import MAX_BYTES as MAX_BYTES
 from fabricsearch.campaign.document import MAX_VALUES, Document
 from fabricsearch.campaign.dump import campaign_json
-from fabricsearch.campaign.errors import InputError, Problem
+from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
 from fabricsearch.campaign.inputs import read_input
@@ -38,7 +38,7 @@ from fabricsearch.campaign.parts import MAX_PARTS
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers, check_ownership
 from fabricsearch.campaign.site import Site, check_site
-from fabricsearch.campaign.stated import with_automatic, with_defaults_noted
+from fabricsearch.campaign.stated import with_automatic, with_chunks, with_defaults_noted
 from fabricsearch.campaign.tenants import check_members, check_room
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.traffic import WORKLOAD_SECTIONS, AnyWorkload, kind_of
@@ -78,8 +78,8 @@ def campaign_in(
     document: Document, data: bytes, check: Check | None, folder: Path | None, derive: Derive | None
 ) -> Campaign:
     """The same, for a file that has been parsed."""
-    automatic = automatic_jobs(document.values)
-    if problems := expand_configs(document.values, folder) or expand_layouts(
+    automatic, chunks = automatic_jobs(document.values), dict[FieldPath, int]()
+    if problems := expand_configs(document.values, folder, chunks) or expand_layouts(
         document.values, derive
     ):
         raise _refusal(document, problems)
@@ -92,6 +92,8 @@ def campaign_in(
     if not (campaign.derived or is_stored(document.values)):
         campaign = with_defaults_noted(campaign)
     campaign = with_automatic(campaign, automatic)
+    named = {campaign.workloads[int(path[1])].name: size for path, size in chunks.items()}
+    campaign = with_chunks(campaign, named)
     problems += *check_choices(campaign), *check_members(campaign)
     if not problems:
         problems += dict.fromkeys(p for own in with_each_choice(campaign) for p in check_room(own))

@@ -123,7 +123,7 @@ class Offer(Section):
 
 
 class Derived(Section):
-    """Which of a stored campaign's values its user did not state. It has no price or amount."""
+    """Which of a stored campaign's values its user did not state. It holds no price."""
 
     defaults: tuple[str, ...] = ()
     """Each entry has a section's path, and the fields that were left out of it."""
@@ -131,6 +131,8 @@ class Derived(Section):
     """Each has a job whose `parallel` was auto, and the layouts that it got."""
     fitted: tuple[str, ...] = ()
     """Each has a job, and its fields that were fitted to measurements."""
+    chunks: tuple[tuple[Name, Count], ...] = ()
+    """Each has a job whose `window` stands for its config's chunks, and their size."""
 
 
 class Campaign(Section):

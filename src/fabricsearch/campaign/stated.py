@@ -12,6 +12,7 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
+from fabricsearch.campaign.hub_config import window_like
 from fabricsearch.campaign.layouts import in_words, stated
 from fabricsearch.campaign.model import Campaign, Derived
 from fabricsearch.campaign.parts import Product
@@ -37,6 +38,25 @@ def with_automatic(campaign: Campaign, places: list[int]) -> Campaign:
     jobs = (campaign.workloads[index] for index in places)
     listed = (_as_listed(job) for job in jobs if isinstance(job, Workload))
     return campaign.with_derived(derived=record.varied(auto=(*record.auto, *listed)))
+
+
+def with_chunks(campaign: Campaign, sizes: dict[str, int]) -> Campaign:
+    """Note that each named job's window stands for chunks of that size."""
+    if not (sizes and (record := campaign.derived)):
+        return campaign
+    every = sizes | dict(record.chunks)
+    return campaign.with_derived(derived=record.varied(chunks=tuple(every.items())))
+
+
+def chunked_jobs(campaign: Campaign) -> dict[str, int]:
+    """By name, the size of the chunks for which a job's window still stands."""
+    sizes = dict(campaign.derived.chunks if campaign.derived else ())
+    return {
+        job.name: size
+        for job in campaign.workloads
+        if isinstance(job, Workload) and (size := sizes.get(job.name))
+        if job.model.window == window_like(size, job.model.seq_len)
+    }
 
 
 def with_fitted(campaign: Campaign, fields: dict[str, list[str]]) -> Campaign:
