@@ -57,6 +57,7 @@ These are processor seconds of 0.8.0 and then of this design, on a busy machine.
 | `examples/16k.yaml`, HPN | 0.013, 0.019 | 0.14, 0.18 | 4.5, 4.2 |
 | `examples/16k.yaml`, ZCube | 0.26, 0.45 | 1.0, 1.3 | |
 | Four tenants on 512 GPUs, 4:1 | 0.006, 0.011 | 1.0, 1.4 | 3.2, 3.5 |
+| Eight tenants on 2,048 GPUs, HPN | 0.027, 0.071 | 1.9, 2.6 | 5.7, 6.7 |
 | Two tenants on 16,384 GPUs, HPN | 0.020, 0.092 | 0.15, 0.29 | 4.8, 4.8 |
 
 That ZCube's final resilience is 0.577, and its fine one is now 0.579.

@@ -30,6 +30,18 @@ All begin together, as `copies` do. Real tenants begin at any time, so this is t
 | GPUs that differ by a millionth | 14.74 |
 | GPUs that differ by 10% | 13.70 and 14.00, where the second is 0.48 s slower alone |
 
+One step of the slowest neighbour is a sample of a longer run. On 300 random mixes of two or three plain jobs that share one link, these rules were held against 120 such steps:
+
+| The tenant runs | Mean error | Root mean square | Work |
+| --- | --- | --- | --- |
+| To the end of a step that is nearest the slowest neighbour's first | +0.6% | 4.3% | 1.0 |
+| To the first such end after it (chosen) | -0.2% | 4.1% | 1.1 |
+| For two of that neighbour's steps | 0.0% | 3.1% | 1.9 |
+| For four | 0.0% | 2.5% | 3.4 |
+| For sixteen of its own, or eight of that neighbour's | 0.0% | 1.9% | 4.9 |
+
+Halving that error would take five times the work, and it has no bias. The worst case is about 22% under every rule.
+
 ## The screen
 
 It knows nothing of phases, so a load's pace is A + (J - A) u, as between pipeline stages. J is a sum of loads that are routed anyway. Neighbours only add to a step, so a bound that leaves them out is sound.
