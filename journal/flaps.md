@@ -66,4 +66,4 @@ Only finalists have these figures. Had the race compared them with others' fixed
 
 That can miss the best wiring. With failover on, we simulated the links of up to 168 re-checked wirings within 1% of the best, for eight teams. For seven the first by shares stayed first. For team 03 it lost 0.56% more than its estimate, and the eighth then beat it by 0.6%.
 So a finalist now counts as worse in the race by whatever it loses beyond its estimate and 0.25%. The other seven leaders lost at most 0.14% more.
-A wiring that loses far less than its shares [can still go unseen](bugs/harmless-links-go-unseen.md).
+A wiring that loses far less than its shares [once went unseen](bugs/harmless-links-go-unseen.md), so any that would win with harmless links is now a finalist.

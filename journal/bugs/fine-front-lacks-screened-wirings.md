@@ -6,7 +6,8 @@ Found by the project's own journal: [ties](../recheck-policy.md#ties-with-a-chea
 
 Cause: Any wiring that tied on the screen with a cheaper one was left out, however unlike they were. And a wiring is re-checked only if a guess from its like says that it may matter.
 
-Fix, for ties: A tie is left out only if the cheaper wiring has the same tiers, so that only idle side links tell them apart.
+Fix, for ties: At first a tie was left out only if the cheaper wiring had the same tiers. That still [hid wirings](screen-tie-hides-the-best.md), among them the lone one of this page's test, and none is left out now.
+Against [the fine scores of every wiring](../picks-by-brute-force.md#ties) of two searches, the re-checks then matched 100% and 99.6%, and no pick of 32 lost over 0.11%.
 
 Fix, for the band: We scored every wiring of two small searches at both stages. At 64 GPUs the band lost nothing. At 256 it matched 98.3% of the true front, and 91% near the
 fastest at a quarter of the tolerances. Errors that come from a few like re-checks were too small, so under 1,000 re-checks they are now widened, to at most twice. That gives

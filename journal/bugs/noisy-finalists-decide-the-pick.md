@@ -21,3 +21,5 @@ No real pick has shown it since the fix, and [a whole run of a noisy campaign](.
 Pooling a finalist's fine score with its final one was not built: the fine one would weigh about 6%, and an archived campaign no longer has it.
 
 [Three more campaigns](../race-ending.md#picks), two of them chosen for their noise, had at most 0.16% over 92 questions. It stays open, since a slow finalist can still have 0.3% of luck, and a filter can make it a leader.
+
+Tried: [a second final score for tied leaders](../picks-by-brute-force.md#a-second-final-score-for-tied-leaders), on the noisiest campaign. Over 16 questions the worst regret was 0.11% with it and without, for 27 more final scores. It was not built.

@@ -3,6 +3,7 @@
 import pytest
 
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.finalists import MOST_RIVALS
 from fabricsearch.decision.point import points
 from fabricsearch.decision.question import Evidence
 from fabricsearch.decision.ranking import Ranking
@@ -27,17 +28,46 @@ def test_a_finalist_that_leads_only_by_luck_is_not_a_settled_pick():
     assert pick.key == best.key or Evidence(campaign, log).plan(Question()).left
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/harmless-links-go-unseen")
-def test_a_wiring_whose_dead_links_do_little_harm_becomes_a_finalist():
-    """All have the same fine scores. The dearest loses a twentieth as much to a dead link."""
+def world_of_links(slowdowns_of, link_per_year=10, count=30):
+    """All have the same fine scores, and each costs a little more than the last."""
     world, design = World(0, wirings=0), Genome((Attached(200, 32, copies=2),))
-    world.campaign = world.campaign.varied(failures={"link_per_year": 10})
+    world.campaign = world.campaign.varied(failures={"link_per_year": link_per_year})
     links = {"links": 192, "copper_links": 0, "lifelines": (0, 0), "failure_slowdown": 1.5}
-    for number in range(30):
+    for number in range(count):
         true = samples.result(number, 500 + number, 1, 0.8, design=design, **links)
         for stage in "screen", "fine":
             world.log.append(world.scores[stage].setdefault(true.key, at(stage, true)))
-        slowdowns = (0.01, 0) if number == 29 else (0.2, 0.025)
-        world.scores["final"][true.key] = at("final", true, link_slowdowns=slowdowns)
+        world.scores["final"][true.key] = at("final", true, link_slowdowns=slowdowns_of(number))
+    return world
+
+
+def test_a_wiring_whose_dead_links_do_little_harm_becomes_a_finalist():
+    """The dearest loses a twentieth as much to a dead link."""
+    world = world_of_links(lambda number: (0.01, 0) if number == 29 else (0.2, 0.025))
     world.settle(Question())
     assert world.regret(Question()) < 0.005
+
+
+def test_a_screened_wiring_whose_dead_links_do_little_harm_becomes_the_pick():
+    world = world_of_links(lambda number: (0.01, 0) if number == 149 else (0.2, 0.025), 30, 150)
+    world.log = [each for each in world.log if each.stage == "screen"]
+    world.settle(Question())
+    assert world.standing.settled and world.regret(Question()) < 0.005
+
+
+def test_links_that_seldom_fail_call_for_no_further_finalists():
+    taken = world_of_links(lambda _: (0.2, 0.025), 0.1).settle(Question())
+    assert sum(result.stage == "final" for result in taken) <= MOST_RIVALS + 1
+
+
+def test_a_planner_that_has_looked_ahead_ranks_finalists_as_a_reader_does():
+    world = world_of_links(lambda number: (0.3 - number / 100, 0.025))
+    planner = Evidence(world.campaign, world.log)
+    while (plan := planner.plan(Question())).keys:
+        for key in plan.keys:
+            world.log.append(world.scores[plan.stage][key])
+            planner.add(world.log[-1])
+    reader = Evidence(world.campaign, world.log)
+    (_, ours), (_, theirs) = (each.rankings(Question(), ()) for each in (planner, reader))
+    assert [*map(ours.counts, ours.order)] == [*map(theirs.counts, theirs.order)]
+    assert not reader.plan(Question()).left

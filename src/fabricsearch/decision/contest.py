@@ -135,13 +135,15 @@ class Contest:
         """The unscored wirings and bounds that are likeliest to win."""
         estimates, is_first = self._estimates, self._is_first_by_its_screen()
         is_sure = is_first | self._is_plain_challenger()
-        could_win = is_sure | self._could_win(self._saved.at(self._best_case()), self._bar)
+        at_best = self._saved.at(self._best_case())
+        could_win = is_sure | self._could_win(at_best, self._bar) | self._may_be_harmless(at_best)
         places = np.flatnonzero(self._is_open & could_win)
         likely, error = estimates.of(places)
         scores = Estimate(likely, np.hypot(error, self._scatter))
         entrants = self._saved.pick(places)._replace(
             scores=scores._replace(likely=scores.worse_by(self._shift))
         )
+        is_sure[places] |= self._may_be_harmless(entrants)
         lots = estimates.rows["lot"][places]
         order, left = self._in_order(entrants, self._bar, lots, CHALLENGES, is_sure[places])
         values = self._training(entrants)[order]
@@ -212,6 +214,49 @@ class Contest:
         bar = self._training(self._rechecked)[self._is_final & self._passes].min(initial=np.inf)
         order, _ = self._in_order(self._rechecked.pick(places), bar, places, RIVALRIES)
         return [wirings[place].key for place in places[order[:most]].tolist()]
+
+    def harmless_rivals(self) -> list[str]:
+        """The re-checked wirings that would win by too much if their dead links did no harm.
+
+        Only a final score simulates those links. The best come first, and a round at most doubles
+        the finalists, since each new one may raise the bar.
+        """
+        entrants = self._rechecked._replace(lost=self._rechecked.lost - self._charges)
+        could_win = self._could_win(entrants, self._harmless_bar) & ~self._is_final
+        places = np.flatnonzero(could_win & (self._charges > 0))
+        places = places[np.argsort(self._training(entrants)[places], kind="stable")]
+        keys = (self._fine.wirings[place].key for place in places.tolist())
+        return [key for key in keys if key not in self._out][: len(self._finals)]
+
+    def _may_be_harmless(self, screened: Entrants) -> Mask:
+        """The same for screens, whose charge is taken to be the largest of any that is known."""
+        if not (charge := self._charges.max(initial=0)):
+            return np.zeros(len(screened.lost), np.bool_)
+        harmless = screened._replace(lost=(screened.lost - charge).clip(0))
+        return self._could_win(harmless, self._harmless_bar)
+
+    @cached_property
+    def _harmless_bar(self) -> float:
+        """A regret below the best finalist, by its simulated links. With no finalist it is 0."""
+        passing = filter(self._filters.admits, self._finals.values())
+        costs = (
+            (self._gpus_cost + p.cost) * p.step_time_s * (1 + self._lost[p.key]) for p in passing
+        )
+        return min(costs, default=0) * (1 - MOST_REGRET)
+
+    @cached_property
+    def _charges(self) -> Values:
+        """What the assumed harm of dead links adds to each re-checked wiring's lost time.
+
+        It is left at 0 for one that would not win even if failures lost nothing.
+        """
+        fine, charges = self._fine, np.zeros(len(self._fine.wirings))
+        lossless = self._rechecked._replace(lost=charges)
+        for place in np.flatnonzero(self._could_win(lossless, self._harmless_bar)).tolist():
+            point = fine.wirings[place]
+            charged_s = fine.useful_step_s(point) - fine.least_useful_step_s(point)
+            charges[place] = charged_s / point.step_time_s
+        return charges
 
     def supposing(self, keys: Collection[str]) -> "Contest":
         """The same once those have final scores, if each is a little worse than is likely."""

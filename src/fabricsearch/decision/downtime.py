@@ -27,6 +27,8 @@ from math import fsum
 from operator import add, attrgetter, mul
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Cable
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
@@ -123,6 +125,11 @@ class Downtimes:
             found.append(self._standing(phase, links, parts, index))
         weights = weights_of(self._campaign).of_time
         return Downtime(*(fsum(map(mul, weights, each)) for each in zip(*found, strict=True)))
+
+    def least_lost(self, result: Result) -> float:
+        """What it would lose if no dead link slowed it, which only a final score can rule out."""
+        phases = tuple(replace(phase, link_slowdowns=(0, 0)) for phase in result.phases)
+        return Downtimes.of(self, replace(result, link_slowdowns=(0, 0), phases=phases)).lost
 
     def _standing(
         self, wiring: Result | PhaseScore, links: _Links, parts: _Rates, phase: int
@@ -252,12 +259,13 @@ class KeptDowntimes(Downtimes):
 
     def __init__(self, campaign: Campaign) -> None:
         super().__init__(campaign)
-        self._kept: dict[tuple[str, str], Downtime] = {}
+        self._kept: dict[tuple[object, ...], Downtime] = {}
 
     def of(self, result: Result) -> Downtime:
         if result.stage in SCREENS:
             return super().of(result)
-        name = result.key, result.stage
+        # An order may have other optics, and a finalist that is only supposed has no dead links.
+        name = result.key, result.stage, bool(result.order), result.link_slowdowns
         return self._kept.get(name) or self._kept.setdefault(name, super().of(result))
 
 

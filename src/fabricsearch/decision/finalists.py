@@ -99,7 +99,7 @@ def _lacking(
         if not had.issuperset(wanted):
             return wanted
     wanted += contest.ahead_of_the_finalists(best)
-    wanted += contest.rivals(MOST_RIVALS) if with_rivals else []
+    wanted += contest.rivals(MOST_RIVALS) + contest.harmless_rivals() if with_rivals else []
     wanted += _to_spend_more(contest, fine, finals, filters)
     named = {*had, *knees, *best, *listed}
     some = [point for point in fine.wirings if point.result.key in named]

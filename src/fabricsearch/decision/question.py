@@ -1,7 +1,8 @@
 """What must still be scored before a question's pick is settled.
 
-`Evidence.plan` depends on the saved results and the question alone. A breeder, a server and the
-reader of a folder all call it, so they agree on whether a pick is settled.
+A pick is settled once none of `Evidence.plans` has a wiring left, which depends on the saved
+results and the question alone. A server and the reader of a folder ask through `Evidence.plan`. A
+breeder asks for the plans themselves, and its campaign is `done` and whole only by the same rule.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping

@@ -214,6 +214,10 @@ class Ranking:
     def useful_step_s(self, point: Point) -> float:
         return self.counts(point).useful_step_s
 
+    def least_useful_step_s(self, point: Point) -> float:
+        """The same if its dead links did no harm."""
+        return point.step_time_s * (1 + self._downtimes.least_lost(point.result))
+
     def winning_prices(self, wirings: list[Point]) -> dict[str, tuple[float, float]]:
         """The GPU prices between which each trains for less than the others, if there are any.
 
