@@ -24,7 +24,7 @@ The sample missed the few orders that take seconds, so over a whole run of `16k-
 | The contenders, until they stand still | 181, in 3 rounds | 54, in 7 rounds | It still judges the others by their prices' power and failure rates, which are no floors. |
 | Every re-checked floor (chosen) | All | All | Nothing among the re-checked |
 
-`python -m experiments.order_until_still` gives the middle rows. They replay finished runs, and so leave out the further re-checks that dear orders call for.
+`python -m experiments.orders_until_still.replay` gives the middle rows. They replay finished runs, and so leave out the further re-checks that dear orders call for.
 
 The chosen design solves 2.3 to 2.7 times as many orders as the third, so I did not choose it for speed. It is the only one that is right without an argument about floors:
 
@@ -68,4 +68,5 @@ Summaries keep every order, so an archived campaign with modules leaves about 4 
 
 - I took a plain price's figures to be its order's. With parts' own failure rates they differed, since the order gave the optics in hosts a rate of their own. That would have sent plain quotes down the slow path. A test of `is_as_priced` found it.
 - I raised a question's limit on orders by the number of all re-checks, which lifted it for plain quotes too. Only floors count now.
+- The audit draws the search's front again to check its checkpoints, and at first still did so by prices. It would have failed every long campaign with modules while that ran.
 - I overlooked that a floor also makes a search [give wirings up](bugs/floor-makes-a-search-give-up.md). The simulation found that as soon as its prices were floors.

@@ -5,10 +5,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.cli.client.audit_segments import segment_problems
 from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import point_of
+from fabricsearch.search.ledger import digest_of
 from fabricsearch.simulate.result import SIMULATOR, BestCase, Result, SavedOrder
 from tests.search.world import World, matches, small_campaign
 
@@ -88,3 +90,13 @@ def test_a_wiring_that_a_floor_made_it_give_up_is_counted_and_then_screened():
     world.run(explorer, workers=10)
     screened = {result.design for result in world.results("screen")}
     assert {each.design for each in lacking} <= screened
+
+
+def test_an_audit_makes_the_same_checkpoints_as_a_search_that_has_orders():
+    world = WorldOfFloors()
+    world.run(Explorer(world.campaign, 300), workers=10)
+    log = [replace(result, position=number) for number, result in enumerate(world.log, 1)]
+    explorer = Explorer(world.campaign, 300)
+    for result in log:
+        explorer.tell(result)
+    assert not list(segment_problems([(len(log), digest_of(explorer.cut()))], [], log))

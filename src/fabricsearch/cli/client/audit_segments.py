@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from fabricsearch.search.front import LiveFront
+from fabricsearch.decision.orders import Orders
+from fabricsearch.search.front import points_of
 from fabricsearch.search.ledger import Ledger, digest_of
 from fabricsearch.simulate.result import Result
 
@@ -14,13 +15,16 @@ def segment_problems(
 ) -> Iterator[str]:
     """The log must have been read after the segments."""
     ledgers = {offer: Ledger() for offer in offers or [""]}
-    fronts = {offer: LiveFront() for offer in ledgers}
-    ahead = log[::-1]
+    screens: dict[str, list[Result]] = {offer: [] for offer in ledgers}
+    ahead, orders = log[::-1], Orders()
     for position, digest in segments:
         while ahead and ahead[-1].position <= position:
             offer = (result := ahead.pop()).design.offer
             ledgers[offer].add(replace(result, design=replace(result.design, offer="")))
             if result.stage == "screen" and result.source != "user":
-                fronts[offer].add(result)
-        if digest != digest_of({o: each.cut(fronts[o].points()) for o, each in ledgers.items()}):
+                screens[offer].append(result)
+            elif result.stage == "order":
+                orders.add(result)
+        fronts = {offer: points_of(orders.front(own)) for offer, own in screens.items()}
+        if digest != digest_of({o: each.cut(fronts[o]) for o, each in ledgers.items()}):
             yield f"The search's checkpoint at position {position} is not that of the log."

@@ -1,6 +1,6 @@
 """The design that lost in journal/one-cost-a-wiring.md: order only the front, until it is still.
 
-python -m experiments.order_until_still FOLDER...
+python -m experiments.orders_until_still.replay FOLDER...
 
 It replays that on the re-checks of finished runs, and then goes on to their contenders.
 """
