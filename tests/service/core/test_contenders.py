@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import Ranking, unbeaten
 from fabricsearch.fabric.design import CableList
@@ -52,10 +53,12 @@ async def check_picks(world, api, campaign):
         before = len(world.store.results[campaign])
         lines = await api.contenders(None, campaign, stage)
         listed = [msgspec.json.decode(line, type=Result) for line in lines]
-        listed += msgspec.json.decode(await api.marked(None, campaign, stage), type=list[Result])
+        marked = msgspec.json.decode(await api.marked(None, campaign, stage), type=list[Result])
         log = msgspec.convert(world.store.results[campaign], list[Result])
-        upto = max(result.position for result in (*log[:before], *listed))
-        saved = [r for r in log if r.stage == stage and r.position <= upto]
+        upto = max(result.position for result in (*log[:before], *listed, *marked))
+        orders = Orders(log[:before])
+        listed += orders.payable(marked)
+        saved = orders.payable(r for r in log if r.stage == stage and r.position <= upto)
         wanted = Ranking(question, points(saved)).contenders()
         assert {point.key for point in wanted} <= {result.key for result in listed}
         assert picks(listed, question) == picks(saved, question)
@@ -77,11 +80,13 @@ async def test_the_contenders_follow_a_campaign_through_its_life(world):
     await api.extend(None, campaign, 450)
     await world.finished(campaign)
     await api.archive(None, campaign, world.copy_of(campaign))
+    orders = Orders(msgspec.convert(world.store.results[campaign], list[Result]))
     for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
         await check_picks(world, reader, campaign)
         for line in await reader.contenders(None, campaign, "screen"):
-            key = msgspec.json.decode(line, type=Result).key
-            assert await reader.lookup(None, campaign, "screen", key) == line
+            listed = msgspec.json.decode(line, type=Result)
+            found = await reader.lookup(None, campaign, "screen", listed.key)
+            assert orders.priced(msgspec.json.decode(found, type=Result)) == listed
 
 
 @simulated()

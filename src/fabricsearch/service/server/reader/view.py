@@ -27,6 +27,7 @@ from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store, Transaction
+from fabricsearch.store.tasks import begin
 
 log = logging.getLogger(__name__)
 
@@ -149,13 +150,14 @@ class View:
         part, upto = self.tally.stages[stage], self.tally.position
         if part.contenders_of == (stamp := (part.saved, orders.position)):
             return part.contenders
-        kept = part.kept()
+        kept, campaign = part.kept(), begin(self._weighers[stage].question())
         try:
             lines = await self._scored[stage].lines(upto)
         except Archived:
+            if part.weighed_to < self.tally.searched_to:
+                return []
             lines = kept
-        campaign = await self._weighers[stage].question()
-        lines = await self.aside(contenders_among, lines, orders, campaign)
+        lines = await self.aside(contenders_among, lines, orders, await campaign)
         if stamp > (part.contenders_of or (0, 0)):  # A later request may have been quicker.
             part.contenders, part.contenders_of, part.weighed_to = lines, stamp, upto
             part.contender_rows, part.weighed_by = b"", ""
