@@ -11,7 +11,6 @@ from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.damage import with_switches_down
 from fabricsearch.simulate.result import Rivals, is_sound
 from tests.fabric.campaigns import cable_list
-from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import HARDWARE, PACKED, plain, random_trials, trials_of
 from tests.simulate.test_tenants import DENSE, mix, read
 from validation.screen.bounds import scores_of
@@ -111,7 +110,6 @@ def test_the_fine_stage_keeps_its_run_of_a_failure_where_the_screen_missed_the_h
     assert abs(fine.resilience / final.resilience - 1) < 2 * fine.failure_error
 
 
-@open_bug("failed-switch-keeps-its-spray-weights")
 def test_a_sprayed_failure_is_its_outage_where_it_takes_a_widest_trunk():
     campaign, graph = random_case(155)
     trials = Trials(campaign, CableList(cable_list(graph)))

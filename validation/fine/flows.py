@@ -1,6 +1,7 @@
 """Every flow of a case, spelled out message by message and hop by hop.
 
-Only the pairing of ports and the hash come from the product. Nothing is merged.
+Only the pairing of ports, the hash, and the loads on links of traffic whose split follows them come
+from the product. `best_split` checks the last. Nothing is merged.
 """
 
 from collections import Counter, defaultdict
@@ -38,13 +39,15 @@ class Flow(NamedTuple):
     hops: list
     """Each hop in order, with the part of the flow that takes it: 1 unless it is sprayed."""
     fabric_links: int
+    between: slice = slice(0)
+    """Its hops from leaf to leaf."""
 
 
 def flows_of_transfers(case):
     """The flows of each transfer that the case's plan uses."""
     speller, used = _Speller(case), set(case.plan.transfer.tolist())
     return [
-        list(speller.flows(index, traffic)) if index in used else []
+        speller.adapted(index, traffic) if index in used else []
         for index, traffic in enumerate(transfers(case.job))
     ]
 
@@ -101,6 +104,23 @@ class _Speller:
         self._sprayed = cache(self._sprayed)
         self._apart = cache(self._apart)
 
+    def adapted(self, index, traffic):
+        """Where the split follows the loads, all that a link usually has is scaled alike."""
+        flows, routed = list(self.flows(index, traffic)), self._case.routed
+        if index not in routed.adapted.sprayed:
+            return flows
+        messages, usual = dict(zip(*routed.adapted.sprayed[index], strict=True)), Counter()
+        links = zip(self._hop, self._case.fabric.resource_of_link[0], strict=True)
+        each_bytes = routed.transfers.message_bytes[index]
+        sent = {hop: messages.get(resource, 0) * each_bytes for hop, resource in links}
+        for flow in flows:
+            for hop, part in flow.hops[flow.between]:
+                usual[hop] += part * flow.size_bytes
+        for flow in flows:
+            between = flow.hops[flow.between]
+            flow.hops[flow.between] = [(h, p * sent[h] / usual[h]) for h, p in between if sent[h]]
+        return flows
+
     def flows(self, index, traffic):
         """Each sender starts with the receiver after itself, as NCCL's all-to-all does."""
         numbered = Counter()
@@ -111,9 +131,9 @@ class _Speller:
             for (place, sender), ahead in product(enumerate(senders), range(len(receivers))):
                 if sender != (receiver := receivers[(place + ahead) % len(receivers)]):
                     legs = self._message(sender, receiver, group, flows, index, numbered)
-                    for share, hops, links in legs:
+                    for share, *route in legs:
                         weight = share / max(1, len(receivers) - 1)
-                        yield Flow(weight, share * size_bytes, hops, links)
+                        yield Flow(weight, share * size_bytes, *route)
 
     def _apart(self, sender, receiver):
         outs, intos = self._case.ports.leaf[[sender, receiver]].tolist()
@@ -160,8 +180,9 @@ class _Speller:
             else:
                 middle = self._sprayed(source, target)
             hops = [(up, 1.0), *middle, (down._replace(tail=down.head, head=down.tail), 1.0)]
-            hops = self._scale_up(sender, out) + hops + self._scale_up(into, receiver)
-            yield share, hops, int(distance[target, source]) + 2
+            before, after = self._scale_up(sender, out), self._scale_up(into, receiver)
+            between = slice(len(before) + 1, len(before) + 1 + len(middle))
+            yield share, before + hops + after, int(distance[target, source]) + 2, between
 
     def _scale_up(self, sender, receiver):
         cluster = self._case.campaign.cluster

@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "2ff226ee8d59dbe0e36c69fed0d04ef9"
+PROOF = "a8c220c091ec92f3679925061e9122c1"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -6,6 +6,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.simulate.evaluator import Evaluator
+from tests.open_bugs import open_bug
 from validation.screen.cases import campaign_of
 
 STAGES = "screen", "fine", "final"
@@ -91,11 +92,10 @@ def test_a_failed_core_costs_only_its_share_of_the_capacity(stage):
     assert result.failure_slowdown == pytest.approx(4 / 3, rel=1e-3)
 
 
-BLIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="weights ignore the traffic")
+BLIND_SCREEN = pytest.param("screen", marks=open_bug("spray-s-weights-ignore-the-traffic"))
 
 
-@BLIND
-@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize("stage", [BLIND_SCREEN, "fine", "final"])
 def test_a_further_lost_cable_is_no_gain_in_three_tiers_that_lack_several(stage):
     lost = [("leaf2", "spine3"), ("leaf1", "spine0"), ("spine1", "core2"), ("spine3", "core3")]
     cables = three_tiers(2, 2, 2, planes=True) - Counter(lost)
@@ -103,8 +103,7 @@ def test_a_further_lost_cable_is_no_gain_in_three_tiers_that_lack_several(stage)
     assert step_s(sending(16), cables, stage) <= step_s(sending(16), fewer, stage) * (1 + 1e-6)
 
 
-@BLIND
-@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize("stage", [BLIND_SCREEN, "fine", "final"])
 def test_spraying_is_as_fast_as_an_even_split_that_fills_no_link(stage):
     """One leaf sends to four. Each has only one cable to the second spine, but that is enough."""
     cables = Counter((f"gpu{gpu}", f"leaf{max(0, gpu // 2 - 3)}") for gpu in range(16))

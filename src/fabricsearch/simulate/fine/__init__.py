@@ -10,7 +10,8 @@ One event loop *paces* whole transfers, and the other *replays* flows over the b
   The `tenants` of a mix share one plan.
 - From messages to loads: `routes/`: `messages` make `blocks`, which are routed to leaves
   (`server_pairs`), gathered in `bundles` and carried over `paths` (`ways`, `hashing`, `spraying`).
-  `loads` adds them up on the `resources` (`tally`, `alike`).
+  `loads` adds them up on the `resources` (`tally`, `alike`). Sprayed loads then follow the
+  traffic: `adapting`, `evenness`, `balancing`, `easing`.
 - Pacing: `pacing/`: `contention`, `memory`, `events`.
 - The replay: `replay/`: `hot_spots` and `stragglers`, the flows over them (`legs`, `sorting`,
   `classes`, `pools`), and `events` with its `packs`. Where flows are not followed, `queues`.

@@ -13,7 +13,7 @@ from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 LANES = DOUBLES
-_TARGETS_AT_ONCE, _UNCHAINED = 256, -2
+_TARGETS_AT_ONCE, UNCHAINED = 256, -2
 _KEYED_PARTS = 999_999_937
 """Shares that agree to one part in so many have the same key."""
 
@@ -42,7 +42,7 @@ def no_spray(paths: Paths, by_transfer: bool = False) -> Spray:
     """Nothing is on its way, as is so again after each `spray_inward`."""
     nodes, links = len(paths.links.first) - 1, len(paths.links.head)
     target, held = np.empty(LANES, np.int32), np.zeros(nodes * LANES)
-    chains = np.full(nodes, _UNCHAINED, np.int32), np.full(nodes, NONE, np.int32)
+    chains = np.full(nodes, UNCHAINED, np.int32), np.full(nodes, NONE, np.int32)
     listed, (amount, weight) = np.empty(links, np.int32), np.empty((2, links))
     return Spray(
         target, held, *chains, listed, amount, weight, np.zeros(links * LANES * by_transfer)
@@ -63,7 +63,7 @@ def hold(paths: Paths, spray: Spray, source: int, target: int, lane: int, amount
     """Put an amount on its way, and return the length of its paths."""
     node, spray.target[0 if len(spray.sent) else lane] = np.uint32(source), target
     length = paths.distance[np.uint32(target), node] + 0
-    if spray.next_alike[node] == _UNCHAINED:
+    if spray.next_alike[node] == UNCHAINED:
         spray.next_alike[node] = spray.first_at_length[length]
         spray.first_at_length[length] = source
     spray.held[np.uint64(source * LANES + lane)] += amount
@@ -82,16 +82,16 @@ def spray_inward(paths: Paths, spray: Spray, lanes: int, farthest: int) -> int:
             else:
                 count = _deliver(paths, spray, node, lanes, count)
             put(spray.held, node * LANES, repeated(0.0))
-            spray.next_alike[node], node = _UNCHAINED, spray.next_alike[node] + 0
+            spray.next_alike[node], node = UNCHAINED, spray.next_alike[node] + 0
     arrived = spray.first_at_length[0] + 0
     if arrived != NONE:
         put(spray.held, arrived * LANES, repeated(0.0))
-        spray.next_alike[arrived], spray.first_at_length[0] = _UNCHAINED, NONE
+        spray.next_alike[arrived], spray.first_at_length[0] = UNCHAINED, NONE
     return count
 
 
 @inner_kernel
-def _weigh(paths: Paths, target: int, node: int, length: int, weight: Floats) -> float:
+def weigh(paths: Paths, target: int, node: int, length: int, weight: Floats) -> float:
     """Write the weight of each link of a node's set, and return their sum."""
     (_, head, gbps), (trunks, widest_gbps, trunk_gbps) = paths.links, paths.ahead
     places, row = places_in(paths.ways.sets, onward(paths, target, node)), paths.twins.row[target]
@@ -123,7 +123,7 @@ def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> 
     start, total, nearer = onward(paths, target[0], node), 0.0, first_at_length[length - 1]
     for lane in range(LANES):
         total += held[np.uint64(node * LANES + lane)]
-    total_gbps = _weigh(paths, target[0], node, length, weight)
+    total_gbps = weigh(paths, target[0], node, length, weight)
     each_gbps, total = (
         lanes_at(held, node * LANES) / repeated(total_gbps),
         total / total_gbps,
@@ -131,7 +131,7 @@ def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> 
     for place, choice in enumerate(places_in(paths.ways.sets, start)):
         link = np.uint32(paths.ways.sets[choice])
         beyond, speed = np.uint32(head[link]), weight[place]
-        if next_alike[beyond] == _UNCHAINED:
+        if next_alike[beyond] == UNCHAINED:
             next_alike[beyond], nearer = nearer, head[link]
         lanes, each = head[link] * LANES, each_gbps * repeated(speed)
         put(held, lanes, lanes_at(held, lanes) + each)
@@ -191,7 +191,7 @@ def _spray_keys(
             start = onward(paths, target, node)
             if node != target and sets[start + SIZE]:
                 length = away[node] or away[target]
-                parts = _KEYED_PARTS / _weigh(paths, target, node, length, weight)
+                parts = _KEYED_PARTS / weigh(paths, target, node, length, weight)
                 for index, choice in enumerate(places_in(sets, start)):
                     link, share = np.uint32(sets[choice]), np.uint64(weight[index] * parts + 0.5)
                     total += (marks[link] + key[np.uint32(head[link])]) * share

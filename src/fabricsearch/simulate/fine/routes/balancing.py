@@ -1,0 +1,257 @@
+"""Split the sprayed traffic of some stages so that its busiest resources are done soonest.
+
+Adaptive routing steers traffic off full links. Stages may send alone or all at once, so there is a
+set of *limits* for each of them alone, and one for the resources that several share. Each *sweep*
+sprays all the traffic, and then multiplies a limit's ease by its set's aim over its busy time, up
+to 1. An aim starts well below the set's best time so far, and closes in on it. If all aims can be
+met, that is iterative scaling: it tends to the split that meets them and is nearest to the usual
+one. journal/spraying-by-the-loads.md has the trials.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.simulate.fine.routes.bundles import Bundles
+from fabricsearch.simulate.fine.routes.easing import Easing, no_easing, spray_eased
+from fabricsearch.simulate.fine.routes.paths import Paths
+from fabricsearch.simulate.routing.keys import firsts_of, spelled_out
+from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.sharing.problem import Uses
+from fabricsearch.simulate.workload.costs import Floats
+
+_FEWEST_SWEEPS, _MOST_SWEEPS, _MOST_TAKEN = 16, 256, 2_000_000
+"""Sweeps double from the first to the second, while in all they take at most so many links."""
+_FIRST_GAP, _LAST_GAP = 0.35, 0.25
+"""The first aim is this share below the best time. The last is the second over the sweeps."""
+_CLOSE, _EXACT = 0.002, 1e-8
+"""It stops so near lower bounds: within the second only if it can afford the most sweeps."""
+_SWEEPS_A_BOUND, _BUSIEST = 16, 0.001
+"""Bounds are found after so many sweeps, from the limits within this share of a set's busiest."""
+_SHUT, _LEAST_EASE, _MOST_STEP = 1e-12, 1e-15, 4.0
+
+
+class Demand(NamedTuple):
+    """What some stages ask of a fabric."""
+
+    bundles: Bundles
+    """By stage."""
+    message_bytes: Floats
+    of_link: Indices
+    """As in `resource_of_link`."""
+    seconds_per_byte: Floats
+    """Of each resource that links use."""
+    number: Indices
+    """Of each of those in `own_s`."""
+    own_s: Floats
+    """Indexed by stage and number: the busy time of the GPUs' own resources, which no split can
+    shorten. A GPU that forwards has sprayed traffic on top of that."""
+
+
+class Balance(NamedTuple):
+    """The best split that was found."""
+
+    messages: Uses | None
+    """Of each stage on each link. None if the usual split is as good."""
+    taken: int
+    """Links, in all sweeps."""
+
+
+class _Limits(NamedTuple):
+    """Each is a resource in one set. The sets are those of the stages, and then the shared one."""
+
+    first: Indices
+    """Of each set."""
+    seconds_per_byte: Floats
+    own_s: Floats
+    met: Indices
+    """Indexed by a stage's use of a link: the limits that it meets, and NONE."""
+
+
+class _Sweeper(NamedTuple):
+    paths: Paths
+    bundles: Bundles
+    message_bytes: Floats
+    limits: _Limits
+    uses: Uses
+    """The links of each stage, with their messages in the last sweep."""
+    last_ease: Floats
+    """Of each of those uses. A stage whose ease stays the same is not sprayed again."""
+    room: Easing
+    ease: Floats
+    load: Floats
+    """Both are by link, and hold nothing between sweeps."""
+
+
+def balance(paths: Paths, demand: Demand) -> Balance:
+    """No traffic is moved to get below the time that the GPUs' own resources need."""
+    room, ease, bundles = no_easing(paths), np.ones(len(paths.links.head)), demand.bundles
+    links, loads, taken = [], [], 0
+    for stage in range(len(demand.message_bytes)):
+        load = np.zeros(len(ease))
+        taken += spray_eased(paths, bundles, stage, ease, room, load)
+        links.append(np.flatnonzero(load).astype(np.int32))
+        loads.append(load.take(links[-1]))
+    first = firsts_of(np.array([len(own) for own in links]))
+    best = Uses(first, np.concatenate(links), np.concatenate(loads))
+    limits, uses = _limits(demand, best), best._replace(usage=best.usage.copy())
+    scratch = np.ones(len(uses.usage)), room, ease, np.zeros(len(ease))
+    sweeper = _Sweeper(paths, bundles, demand.message_bytes, limits, uses, *scratch)
+    floor_s = np.append(demand.own_s.max(axis=1), _together(demand.own_s).max())
+    has_gained, later = _balance(sweeper, floor_s, taken, best.usage)
+    return Balance(best if has_gained else None, taken + later)
+
+
+def _together(own_s: Floats) -> Floats:
+    """Stages are added in order, so that every machine gets the same bits."""
+    return np.asarray(np.add.accumulate(own_s)[-1])
+
+
+def _limits(demand: Demand, uses: Uses) -> _Limits:
+    stages, resources = len(demand.own_s), len(demand.number)
+    stage, resource = spelled_out(np.diff(uses.first))[0], demand.of_link[:, uses.resource].T
+    pairs, alone = np.unique(stage[:, None] * np.int64(resources) + resource, return_inverse=True)
+    of_stage, own = np.divmod(pairs, resources)
+    is_shared = np.bincount(own, minlength=resources) > 1
+    shared = np.where(is_shared, len(pairs) + is_shared.cumsum() - 1, NONE)
+    first = firsts_of(np.append(np.bincount(of_stage, minlength=stages), is_shared.sum()))
+    own_s = demand.own_s[of_stage, demand.number[own]]
+    own_s = np.append(own_s, _together(demand.own_s)[demand.number[is_shared]])
+    seconds_per_byte = np.append(demand.seconds_per_byte[own], demand.seconds_per_byte[is_shared])
+    met = np.hstack([alone.reshape(resource.shape), shared[resource]])
+    return _Limits(first, seconds_per_byte, own_s, np.ascontiguousarray(met, np.int32))
+
+
+@kernel
+def _balance(sweeper: _Sweeper, floor_s: Floats, each: int, best: Floats) -> tuple[bool, int]:
+    """Write the `best` sweep's messages. Returns whether that gained, and the links taken.
+
+    A whole sweep takes so many.
+    """
+    first, (sweeps, narrowing) = sweeper.limits.first, _schedule(each)
+    ease, step, busy_s = np.ones(first[-1]), np.ones(first[-1]), _busy_s(sweeper)
+    close, own_s = _EXACT if sweeps == _MOST_SWEEPS else _CLOSE, floor_s.copy()
+    least_s, gap, taken = _times_s(first, busy_s, own_s), _FIRST_GAP, 0
+    usual = lowest = _merit(least_s)
+    for sweep in range(sweeps):
+        if sweep % _SWEEPS_A_BOUND == 0:
+            taken += _raise_floors(sweeper, busy_s, min(_BUSIEST, gap / 2), floor_s)
+        if lowest <= _merit(floor_s) * (1 + close):
+            break
+        for one in range(len(floor_s)):
+            own = slice(first[one], first[one + 1])
+            _steer(max(floor_s[one], least_s[one] * (1 - gap)), busy_s[own], ease[own], step[own])
+        taken += _sweep(sweeper, ease)
+        busy_s, gap = _busy_s(sweeper), gap * narrowing
+        times_s = _times_s(first, busy_s, own_s)
+        least_s = np.minimum(least_s, times_s)
+        if _merit(times_s) < lowest:
+            lowest = _merit(times_s)
+            for use in range(len(best)):
+                best[use] = sweeper.uses.usage[use]
+    return lowest * (1 + _EXACT) < usual, taken
+
+
+@kernel
+def _schedule(taken: int) -> tuple[int, float]:
+    """How many sweeps of so many links to make, and the factor by which each narrows the gap."""
+    sweeps = _FEWEST_SWEEPS
+    while sweeps < _MOST_SWEEPS and 2 * sweeps * taken <= _MOST_TAKEN:
+        sweeps *= 2
+    narrowing, root = _LAST_GAP / sweeps / _FIRST_GAP, 1
+    while root < sweeps:
+        narrowing, root = math.sqrt(narrowing), 2 * root
+    return sweeps, narrowing
+
+
+@kernel
+def _steer(aim_s: float, busy_s: Floats, ease: Floats, step: Floats) -> None:
+    """Each step also repeats the root of the one before, which spares about half the sweeps."""
+    for limit in range(len(ease)):
+        if busy_s[limit] <= aim_s and ease[limit] == step[limit] == 1:
+            continue
+        factor = aim_s / max(busy_s[limit], aim_s / _MOST_STEP) * math.sqrt(step[limit])
+        eased = min(1.0, max(_LEAST_EASE, ease[limit] * factor))
+        ease[limit], step[limit] = eased, eased / ease[limit]
+
+
+@kernel
+def _times_s(first: Indices, busy_s: Floats, own_s: Floats) -> Floats:
+    """That of each set's busiest limit, or else of its GPUs."""
+    times_s = own_s.copy()
+    for one in range(len(times_s)):
+        for limit in range(first[one], first[one + 1]):
+            times_s[one] = max(times_s[one], busy_s[limit])
+    return times_s
+
+
+@kernel
+def _merit(times_s: Floats) -> float:
+    """Add the times of the slowest stage alone, of the mean one, and of all at once."""
+    slowest_s, total_s, stages = 0.0, 0.0, len(times_s) - 1
+    for time_s in times_s[:stages]:
+        slowest_s, total_s = max(slowest_s, time_s), total_s + time_s
+    return slowest_s + total_s / stages + max(slowest_s, times_s[stages])
+
+
+@kernel
+def _sweep(sweeper: _Sweeper, ease: Floats) -> int:
+    """Spray all stages' traffic under that ease of each limit, and count the links taken."""
+    paths, bundles, _, limits, (first, link, messages), last_ease, room, of_link, load = sweeper
+    met, taken = limits.met, 0
+    for stage in range(len(first) - 1):
+        has_changed = False
+        for use in range(first[stage], first[stage + 1]):
+            product = 1.0
+            for column in range(met.shape[1]):
+                product *= 1.0 if met[use, column] == NONE else ease[met[use, column]]
+            has_changed |= product != last_ease[use]
+            last_ease[use], of_link[link[use]] = product, max(_LEAST_EASE, product)
+        if has_changed:
+            taken += spray_eased(paths, bundles, stage, of_link, room, load)
+            for use in range(first[stage], first[stage + 1]):
+                messages[use], load[link[use]] = load[link[use]], 0.0
+    return taken
+
+
+@kernel
+def _busy_s(sweeper: _Sweeper) -> Floats:
+    (first, _, messages), (_, seconds_per_byte, own_s, met) = sweeper.uses, sweeper.limits
+    busy_s = own_s.copy()
+    for stage, message_bytes in enumerate(sweeper.message_bytes):
+        for use in range(first[stage], first[stage + 1]):
+            for column in range(met.shape[1]):
+                limit = met[use, column]
+                if limit != NONE:
+                    busy_s[limit] += messages[use] * message_bytes * seconds_per_byte[limit]
+    return busy_s
+
+
+@kernel
+def _raise_floors(sweeper: _Sweeper, busy_s: Floats, share: float, floor_s: Floats) -> int:
+    """No split beats the mean time of a set's busiest limits when all that can avoids them.
+
+    One sweep serves all the stages alone, and another their shared set. Returns the links taken.
+    """
+    (first, seconds_per_byte, _, _), stages, taken = sweeper.limits, len(floor_s) - 1, 0
+    times_s = _times_s(first, busy_s, floor_s)
+    for start, end in (0, stages), (stages, stages + 1):
+        ease, is_open = np.ones(len(busy_s)), times_s > floor_s * (1 + _EXACT)
+        if not is_open[start:end].any():
+            continue
+        for one in range(start, end):
+            for limit in range(first[one], first[one + 1] if is_open[one] else 0):
+                ease[limit] = _SHUT if busy_s[limit] >= times_s[one] * (1 - share) else 1.0
+        taken += _sweep(sweeper, ease)
+        left_s = _busy_s(sweeper)
+        for one in range(start, end):
+            total_bytes, bytes_per_s = 0.0, 0.0
+            for limit in range(first[one], first[one + 1]):
+                if ease[limit] == _SHUT:
+                    total_bytes += left_s[limit] / seconds_per_byte[limit]
+                    bytes_per_s += 1 / seconds_per_byte[limit]
+            if bytes_per_s:
+                floor_s[one] = max(floor_s[one], total_bytes / bytes_per_s)
+    return taken
