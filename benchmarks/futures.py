@@ -31,6 +31,18 @@ EXPERTS = {"model": MODEL | {"experts": 64, "top_k": 4}, "parallel": {"ep": 64}}
 EXPERTS |= {"name": "experts", "dispatcher": "alltoall", "ep_overlap": 0}
 
 
+def today_s_file(gpus: int, evaluations: int, seed: int) -> dict[str, object]:
+    """Return a campaign whose one job needs little of its fabric."""
+    job = {"name": "dense", "model": MODEL, "parallel": {"tp": 8, "pp": 2}, "global_batch": gpus}
+    return {
+        "name": "today",
+        "cluster": {"gpus": gpus, "gpu_price": GPU_PRICE},
+        "hardware": HARDWARE,
+        "workloads": [job],
+        "search": {"evaluations": evaluations, "seed": seed},
+    }
+
+
 def futures(gpus: int) -> list[dict[str, object]]:
     """Return futures with other traffic, with other prices, and with both."""
     prices = {"switches": [{"name": "s64", "price": 120_000}, {"name": "s16", "price": 1500}]}
@@ -52,9 +64,6 @@ def futures(gpus: int) -> list[dict[str, object]]:
 
 def main(gpus: int = 256, today: int = 600, longer: int = 4000, seeds: int = 2) -> None:
     """Print a row for each seed and future."""
-    job = {"name": "dense", "model": MODEL, "parallel": {"tp": 8, "pp": 2}, "global_batch": gpus}
-    file = {"name": "today", "hardware": HARDWARE, "workloads": [job]}
-    file |= {"cluster": {"gpus": gpus, "gpu_price": GPU_PRICE}}
     with (
         tempfile.TemporaryDirectory() as folder,
         local_service(Path(folder, "store.sqlite"), Path(folder, "log"), 3) as service,
@@ -62,9 +71,7 @@ def main(gpus: int = 256, today: int = 600, longer: int = 4000, seeds: int = 2) 
         service.wait_for_worker()
         print("seed | future | evaluations, core-seconds and regret, twice | missed")
         for seed in range(seeds):
-            campaign = service.client.submit(
-                file | {"search": {"evaluations": today, "seed": seed}}
-            )
+            campaign = service.client.submit(today_s_file(gpus, today, seed))
             campaign.wait()
             rows: dict[str, list[str]] = {}
             costs: dict[str, list[float]] = {}

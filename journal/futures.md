@@ -15,7 +15,7 @@ That check screened up to 24 of today's best wirings under five small changes. T
 
 A future that changes only the price of a GPU is a question to the parent. One that changes other prices reuses the parent's scores, as a new quote does.
 
-A future's id is its parent's and a random suffix, and it is found again by the digest of its campaign.
+A future's id is its parent's and a random suffix, and it is found again by the digest of its campaign. Since 0.9.0 that also has [its parent's state](life-of-futures.md).
 An id made from that digest was rejected: after a deletion, caches and late commits of the old campaign would have met the new one.
 
 ## Which wirings are scored
@@ -48,7 +48,7 @@ On the page, a future at 64 GPUs took 12 s on three nodes. The aim of 15 s on 10
 
 ## What is wrong with it
 
-- A regret is against the best wiring found. The search is short, so a regret can be too low, and never too high by that cause.
+- A regret is against the best wiring found. The search is short, so a regret can be too low, and never too high by that cause. [A later measurement](bugs/future-s-search-is-short.md) found 2.3% at worst.
 - A future races its whole front, though only its pick is asked for. Most of its fine scores go there. Racing the question alone is the next gain.
 - The usual futures now cost five short searches, so `run` and the pages no longer try them unasked.
 

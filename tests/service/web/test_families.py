@@ -152,6 +152,18 @@ def test_a_what_if_whose_futures_are_cleared_away_begins_again(service):
         assert asked.result().stopped
 
 
+def test_a_pick_that_only_a_capped_copy_has_is_saved_in_the_campaign(service):
+    file = with_cool_optics() | {"search": {"evaluations": 1, "start_from_known": False}}
+    campaign, future = service.client.submit(file), {"cluster": {"gpu_price": 10**6}}
+    campaign.wait()
+    copy = service.client.campaign(campaign.whatif(future, max_order="9M").today.campaign)
+    better = copy.score("hpn", "fine")
+    assert better.key not in {result.key for result in campaign.results("all")}
+    answer = campaign.whatif(future, max_order="9M", min_resilience=0)
+    assert answer.settled and answer.today.campaign != copy.id
+    assert answer.pick.key == better.key == campaign.pick(min_resilience=0).pick.key
+
+
 def test_asking_again_gives_what_a_first_request_would(service):
     def gist(answer):
         assert answer.settled
