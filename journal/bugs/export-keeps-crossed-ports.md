@@ -9,3 +9,5 @@ Cause: the import only wrote a note, and a saved result's exports left the list'
 Fix: the import swaps the ports in the list that it stores, so every export shows what was scored, for all GPUs and not only the 24 that the note names. Each export repeats the note. Lists that 0.8.0 stored stay crossed, and get that note too.
 
 Test: `test_ports_that_must_be_swapped_are_exported_as_they_are_scored`, in `tests/report/test_exported_parts.py`.
+
+The fix made a bug, which a second tester found before it was released. A rightly cabled host whose ports were numbered one higher had all 16 cables crossed, since every host's ports were ordered by the usual `nics`. 0.8.0 had only given false advice there. A host's own `other_nics` now order its ports.

@@ -155,3 +155,35 @@ def test_netbox_has_infiniband_ports_for_the_switches_that_are_scored_as_that(pr
     found = export(campaign, named_baseline("fat-tree", campaign).candidate, "netbox")
     ports = rows(found.files["interfaces.csv"].decode())
     assert {row["type"].startswith("infiniband") for row in ports} == {protocol != "RoCE"}
+
+
+@pytest.mark.parametrize("name", ["{}", "Ethernet1/{}", "et-0/0/{}", "Eth{}", "IB1/{}/1", "sw{}p1"])
+@pytest.mark.parametrize("port", [16, 17])
+def test_a_fast_link_s_port_is_held_against_the_ports_of_its_own_speed(name, port):
+    found = [[f"n{g // 8}", f"gpu{g % 8}", f"lf{g % 8}", f"down{g}x", 200] for g in range(64)]
+    found += [[f"lf{n}", name.format(port), "spine", n + 1, 400] for n in range(8)]
+    _, notes = exported_cables(found, with_links(cables=CABLES))
+    assert ("does not have" in notes) == (port > 16)
+
+
+@pytest.mark.parametrize("name", ["swp{}s{}", "Ethernet{}/{}"])
+def test_no_cage_is_exported_with_more_cables_than_it_splits_into(name):
+    found = [
+        [f"n{g // 8}", f"gpu{g % 8}", f"lf{g % 8}", name.format(g // 32 + 1, g // 8 % 4), 200]
+        for g in range(64)
+    ]
+    assert "more cables than" in exported_cables(found, with_links(cables=CABLES))[1]
+
+
+def test_a_host_whose_ports_are_numbered_otherwise_keeps_its_planes():
+    def port(gpu, plane):
+        return f"mlx5_{gpu % 8 * 2 + plane + (gpu // 8 == 2)}"
+
+    ends = [(gpu, plane) for gpu in range(64) for plane in (0, 1)]
+    found = [
+        [f"node{g // 8}", port(g, p), f"leaf{p}-{g % 8}", f"swp{g // 8 + 1}", 200] for g, p in ends
+    ]
+    found += [[f"leaf{x}-{n}", "swp16", f"spine{x}", n + 1, 200] for x in "01" for n in range(8)]
+    cables, notes = exported_cables(found, with_links(cables=CABLES, nics=[NIC | {"ports": 2}]))
+    listed = {(row["a_label"], row["b"]) for row in cables if row["a"].startswith("gpu")}
+    assert listed == {(f"{row[0]}:{row[1]}", row[2]) for row in found[:128]} and "Swap" not in notes

@@ -3,12 +3,14 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from fabricsearch.fabric.cable_list import Link, some
+from fabricsearch.fabric.cable_list import Link, plain_name, some
 from fabricsearch.fabric.cable_rows import Row
 from fabricsearch.fabric.canonical import canonical_order, in_order
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.swaps import misplaced_ports
+from fabricsearch.importing.hosts import Hosts
+from fabricsearch.importing.mapping import Mapping
 from fabricsearch.importing.names import natural
 from fabricsearch.importing.reading import Reading
 
@@ -30,15 +32,19 @@ class _End(NamedTuple):
     label: str
 
 
-def swapped_rows(kept: list[tuple[Row, Link]], graph: Graph, reading: Reading) -> list[Row]:
+def swapped_rows(
+    kept: list[tuple[Row, Link]], graph: Graph, hosts: Hosts | None, reading: Reading
+) -> list[Row]:
     """Give the rows with each GPU's cables in the ports where they are scored, and note any swap.
 
-    A GPU's ports are in the order of the mapping's `nics`, or else of their names.
+    A GPU's ports are in the order of its host's `other_nics` or `nics`, or else of their names.
     """
     rows = [row for row, _ in kept]
     if not reading.campaign or reading.campaign.cluster.port_pairing != "position":
         return rows
-    listed = {port: at for own in reading.proposed.gpu_ports() for at, port in enumerate(own)}
+    usual, others = _places(reading.proposed), dict[str, dict[str, int]]()
+    for entry in reading.proposed.other_nics:
+        others |= dict.fromkeys(map(plain_name, entry.hosts), _places(Mapping(nics=entry.nics)))
     ends = defaultdict(list)
     for at, (row, link) in enumerate(kept):
         for gpu, port, switch, side, cells in (
@@ -46,6 +52,7 @@ def swapped_rows(kept: list[tuple[Row, Link]], graph: Graph, reading: Reading) -
             (link.b, link.b_port, link.a, "b", (row.b_port, row.b_label)),
         ):
             if gpu < graph.gpus and port:
+                listed = others.get(hosts.names[gpu // hosts.gpus], usual) if hosts else usual
                 place, name = (listed.get(port, 0), natural(port)), cells[1] or f"gpu{gpu}:{port}"
                 ends[gpu].append(_End(place, name, switch, link.gbps, at, side, *cells))
     if not (several := {gpu: sorted(own) for gpu, own in ends.items() if own[1:]}):
@@ -67,6 +74,10 @@ def swapped_rows(kept: list[tuple[Row, Link]], graph: Graph, reading: Reading) -
             f"{some(swaps, '; ', _MOST_LISTED)}. Exports list them as swapped."
         )
     return rows
+
+
+def _places(mapping: Mapping) -> dict[str, int]:
+    return {port: at for own in mapping.gpu_ports() for at, port in enumerate(own)}
 
 
 def _in_port(row: Row, side: str, end: _End) -> Row:

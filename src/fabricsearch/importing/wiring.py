@@ -88,7 +88,7 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     report_odd(switches, is_plain, contents.was_read or is_export(cables), reading)
     if hosts and hosts.unproven_nics and reading.campaign:
         check_order(hosts.unproven_nics, graph, reading.campaign.cluster.gpus_per_server, reading)
-    return Wiring([*swapped_rows(kept, graph, reading), *bare], graph, switches, is_plain)
+    return Wiring([*swapped_rows(kept, graph, hosts, reading), *bare], graph, switches, is_plain)
 
 
 def _settle_roles(contents: Contents, reading: Reading) -> None:

@@ -11,7 +11,9 @@ from fabricsearch.fabric.pricing.catalogue import cages_of
 
 _LANE = re.compile(r"(.*[0-9])(?:[s/:._-][0-9]+|[a-h])", re.I)
 _CAGE = re.compile(r"swp([0-9]{1,9})(?:s[0-9]+)?", re.I)
-_COUNTED = re.compile(r"(?:(?:port|p)\W?|.*/)?[0-9]+", re.I)
+_COUNTED = re.compile(r"[a-z _-]*[0-9]+(?:[/:.sp][0-9]+)*", re.I)
+_FIRST_LANE = re.compile(r"Ethernet([0-9]{1,9})")
+_MOST_LANES, _MOST_CAGES = 8, 256
 
 
 def cage_named(port: str) -> str | None:
@@ -23,9 +25,12 @@ def misfit(
     node: int, cables: list[tuple[str, Link]], model: Switch, modules: Iterable[Module]
 ) -> str:
     """Say why the order's parts do not go in a switch's ports of these names, or say nothing."""
-    if any(_is_beyond(name, model) for name, _ in cables):
+    counts_lanes = _count_lanes([name for name, _ in cables])
+    if not counts_lanes and any(_is_beyond(name, link.gbps, model) for name, link in cables):
         return f"some are ports that the order's {model.name!r} does not have"
-    cages = _named_cages(cables, model)
+    cages, lanes = _named_cages(cables, model), cages_of(model).lanes
+    if any(len(links) > max(lanes[link.gbps] for link in links) for links in cages):
+        return f"a cage of the order's {model.name!r} would hold more cables than it splits into"
     if any(len({link.medium for link in links}) > 1 for links in cages):
         return "one split port would hold two models of cable, such as copper and optics"
 
@@ -47,17 +52,36 @@ def misfit(
 
 
 def _named_cages(cables: list[tuple[str, Link]], model: Switch) -> list[list[Link]]:
-    """Group the links by cage. A name that more share than a cage holds is that of a line card."""
+    """Group the links by cage. Names such as `Ethernet1/5` may give a line card instead.
+
+    They are taken to if all share one, or if more share one than any cage could hold.
+    """
     lanes, cages = cages_of(model).lanes, defaultdict(list)
     for name, link in cables:
         if cage := cage_named(name):
             cages[cage].append(link)
-    return [own for own in cages.values() if len(own) <= max(lanes[link.gbps] for link in own)]
+    has_cards = len(cages) == 1 or any(len(own) > _MOST_LANES for own in cages.values())
+    return [
+        own
+        for cage, own in cages.items()
+        if _CAGE.fullmatch(cage) or not has_cards or len(own) <= max(lanes[x.gbps] for x in own)
+    ]
 
 
-def _is_beyond(port: str, model: Switch) -> bool:
-    """Only some names count cages or ports. Others, such as `Ethernet504`, count lanes."""
+def _is_beyond(port: str, gbps: int, model: Switch) -> bool:
+    """`swp5` counts cages. Other names end in a port of that speed, after any card or cage."""
+    cages = cages_of(model).number
     if cage := _CAGE.fullmatch(port):
-        return int(cage[1]) > cages_of(model).number
-    numbers = re.findall("[0-9]{1,9}", port) if _COUNTED.fullmatch(port) else ()
-    return any(int(number) > max(model.ports.values()) for number in numbers)
+        return int(cage[1]) > cages
+    if not _COUNTED.fullmatch(port):
+        return False
+    *outer, last = map(int, re.findall("[0-9]{1,9}", port))
+    return last > model.ports[gbps] or any(number > cages for number in outer)
+
+
+def _count_lanes(ports: list[str]) -> bool:
+    """SONiC names a port for its first lane, so its numbers are all even, or very large."""
+    numbers = [int(found[1]) for port in ports if (found := _FIRST_LANE.fullmatch(port))]
+    if len(numbers) < len(ports):
+        return False
+    return not any(number % 2 for number in numbers) or max(numbers) > _MOST_CAGES
