@@ -54,3 +54,7 @@ On `256-hashed`, each leader within two errors of the pick got a second final sc
 
 Seven of the 16 questions had such ties, and their picks' saved errors were 0.12 to 0.45%. The second score changed one pick, for the worse by 0.01%. A saved error also counts short cuts, which a second score repeats.
 So it was not built: it needs a second final result for one key in the log, the API and the checkers. [The bug](bugs/noisy-finalists-decide-the-pick.md) stays open.
+
+## Luck in fine scores
+
+A second fine score was tried for the front, and more draws within the one score were kept. [Its page](bugs/luck-pushes-wirings-off-the-front.md) has the figures.

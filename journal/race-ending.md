@@ -77,7 +77,7 @@ A front was held against the best of its own log's re-checks by their estimates,
 | `256-hashed`, 10,000 | **98.4%** of 365 | **98.1%** |
 
 Of six misses on `256-hashed`, four were re-checked and pushed off the front, at 1.2 to 1.4 times the fastest step. A fine score's luck there is 0.5 to 1.3%, against a tolerance of 0.5%.
-Only a second score of the front's members would mend that, and a front is defined by each wiring's one fine score.
+Only a second score of the front's members would mend that, and a front is defined by each wiring's one fine score. That was wrong: [these jobs lacked draws](bugs/luck-pushes-wirings-off-the-front.md).
 
 ## Picks
 

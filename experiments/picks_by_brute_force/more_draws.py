@@ -20,7 +20,7 @@ from validation import pooled as pooling
 
 
 def scored(campaign_json, design, level, price):
-    quick.PRICE_S = price * priors.PRICE_S
+    quick.PRICE_S, quick._WITHOUT_PRIOR = price * priors.PRICE_S, 1
     return pooling.scored_at(campaign_json, level, design)
 
 

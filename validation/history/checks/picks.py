@@ -97,6 +97,9 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
     best = min((training(c, r, price)[0] for r in later), default=math.inf)
     fine = candidates(c, "fine", upto, {})
     fastest = min((r["step_time_s"] for r in fine), default=0) * (1 - WORTH)
+    # A finalist stands in for its twins by fine scores. A tie in the screen spares no wiring.
+    stand_ins = scored if stages[1] == "final" else ()
+    twins = payable((r for r in c.upto(upto, stages[0]) if r["key"] in stand_ins), c.upto(upto))
     worth, most_share = (MOST_REGRET, math.inf) if only_likely else (WORTH, 1)
     return [
         r["key"]
@@ -104,7 +107,14 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
         if r["key"] not in scored
         and training(c, r, price)[1] * min(most_share, max(1 - gap, fastest / r["step_time_s"]))
         < best * (1 - worth)
+        and not any(_ties(twin, r) for twin in twins)
     ]
+
+
+def _ties(twin, r):
+    return twin["cost"] <= r["cost"] and all(
+        math.isclose(twin[name], r[name], abs_tol=1e-5) for name in ("step_time_s", "resilience")
+    )
 
 
 def standings(history, c):
