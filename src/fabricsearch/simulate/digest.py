@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "a8c220c091ec92f3679925061e9122c1"
+PROOF = "da105beb4a1ec04d06ef0a8add2b262b"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
