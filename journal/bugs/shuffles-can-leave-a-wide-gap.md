@@ -18,4 +18,6 @@ That genome has the tiers `Attached(200, 87)`, `Attached(200, 88)`, `Upper(0, 40
 Cause: In shares, switches lend each other cages, and a shuffle's legs are only counted. The exact programme is too large to raise these floors. Bundles are found greedily, so where they leave connectors half used and no cage is free, a larger switch must do, or nothing does.
 [One entry](../orders-that-keep-their-floor.md) of the journal and [another](../counting-each-switch-s-cages.md) have what was mended, and what might be tried.
 
-Test: `test_an_order_of_full_switches_is_near_its_price` in `tests/fabric/test_solver.py`, which is expected to fail.
+A small case: ZCube on 1,024 GPUs puts 991 links of one length in 252 shuffles, where 248 could hold them.
+
+Tests: `test_an_order_of_full_switches_is_near_its_price` in `tests/fabric/test_solver.py`, and a case of `test_the_links_of_each_length_take_the_fewest_shuffles` in `test_tender.py`. Both are expected to fail.

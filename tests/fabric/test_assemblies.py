@@ -289,7 +289,6 @@ def varied(gpus, radix, sharing=1, **limits):
 
 
 @pytest.mark.parametrize("sharing", [1, 2])
-@pytest.mark.usefixtures("first_orders")
 def test_full_switches_get_whole_compatible_parts_above_the_bound(sharing):
     quote, names = varied(248, 16, sharing, gpu_forwarding=True), set()
     for each in list(baselines(quote))[::3]:
@@ -314,7 +313,6 @@ LAX = {"max_nics_per_gpu": 4, "gpu_forwarding": True, "lossless_classes": 0, "ma
 
 
 @pytest.mark.parametrize("sharing", [1, 2])
-@pytest.mark.usefixtures("first_orders")
 def test_uneven_wirings_get_whole_compatible_parts(sharing):
     quote = varied(96, 16, sharing, **LAX)
     for candidate in random_lists(25, quote):

@@ -77,7 +77,6 @@ def test_only_a_full_switch_gives_up_copper(cages, optics):
     assert cables == {"optic-200": optics, "dac-200": 25 - optics}
 
 
-@pytest.mark.usefixtures("first_orders")
 def test_each_named_cage_exists_and_holds_one_cable_and_the_bill_adds_up():
     for candidate, question in samples():
         installed = install(candidate, question)

@@ -114,7 +114,6 @@ SIZES = [(128, 256), (96, 248), (32, 64, 160, 256)]
 
 @pytest.mark.parametrize("sizes", SIZES)
 @pytest.mark.parametrize("sharing", [0, 1, 2])
-@pytest.mark.usefixtures("first_orders")
 def test_textbook_designs_can_be_built_phase_by_phase(sizes, sharing):
     gpus, limits = sizes[-1], {"gpu_forwarding": True}
     quote = varied(gpus, 16, sharing, **limits) if sharing else campaign(gpus, 16, **limits)
@@ -124,7 +123,6 @@ def test_textbook_designs_can_be_built_phase_by_phase(sizes, sharing):
 
 
 @pytest.mark.parametrize("is_plain", [False, True])
-@pytest.mark.usefixtures("first_orders")
 def test_uneven_wirings_can_too(is_plain):
     cluster = {"servers_per_rack": 2, "port_pairing": "best"}
     quote = campaign(96, 16, cluster, **LAX) if is_plain else varied(96, 16, 2, **LAX)
@@ -159,7 +157,6 @@ def test_a_users_names_stay_through_a_move():
 
 
 @pytest.mark.parametrize("kind", [each for each in ExportFormat.__args__ if each != "routes"])
-@pytest.mark.usefixtures("first_orders")
 def test_every_format_has_each_phase_and_no_other(kind):
     quote = growing(varied(256, 32), 128, 256, price_per_move=0)
     files = [export(quote, LEAF_SPINE, kind, ExportOptions(phase=n)).packed() for n in (1, 2)]

@@ -10,7 +10,6 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision import capping
 from fabricsearch.decision.capping import Caps, over_the_cap
-from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import Filters
 from fabricsearch.decision.offers import bids
@@ -22,7 +21,7 @@ from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.recommendation import bill_of_materials
 from fabricsearch.simulate.ordering import order_result
-from tests.report.test_cuts import GENOME, campaign, offer, priced
+from tests.report.test_cuts import GENOME, campaign, cuts_of, offer, priced
 from validation.quotes.cases import case, parsed
 
 OWNERSHIP = {"years": 5, "price_per_kwh": 0.1, "pue": 1.25}
@@ -100,7 +99,7 @@ def test_a_filter_on_the_order_admits_a_wiring_that_the_same_limit_would():
 def test_a_cut_lowers_the_order_and_the_replacements_but_not_the_power():
     discounts = [{"from": 600_000, "off": 0.1}]
     own = campaign(offer("a", 1, discounts), ownership=OWNERSHIP)
-    cuts = Cuts(*points(priced(own)), own)
+    cuts = cuts_of(own)
     for cut in -0.25, 0.1, 0.5:
         [after] = priced(campaign(offer("a", 1 - cut, discounts), ownership=OWNERSHIP))
         assert cuts.cost_after(cut) == pytest.approx(after.cost, abs=0.1)

@@ -7,14 +7,16 @@ from itertools import combinations, product
 import numpy as np
 import pytest
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.pricing.bill import check_limit
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.reprice import Repricer
+from fabricsearch.report.exports.formats import export
 from tests.fabric.campaigns import campaign, growing, order_cost
 from tests.fabric.test_assemblies import fibre, module, nic
 from tests.report.samples import result
@@ -75,6 +77,13 @@ def test_the_bill_is_the_cheapest_choice_that_keeps_the_limit(seed):
         built = assemble(LEAF_SPINE, question)
         assert built.bill.cost <= cost[watts <= most].min() == order_cost(LEAF_SPINE, question)
         assert built.bill.watts <= most
+        site = install(built, question)
+        assert sum(line.total for line in site.lines) == int(cost[watts <= most].min())
+        assert site.totals.milliwatts <= 1000 * most
+        assert built.bill.may_cost_more or built.bill.cost == cost[watts <= most].min()
+        # In fractions, less than one part is spared the change to its cooler model.
+        dearest = max(abs(a["price"] - b["price"]) for a, b in hardware.values())
+        assert cost[watts <= most].min() - built.bill.cost < dearest
     least = min(bill.watts for bill in bills)
     with pytest.raises(Unbuildable, match=f"draws {least:,} W"):
         assemble(LEAF_SPINE, campaign(128, hardware=hardware, max_watts=least - 1))
@@ -131,8 +140,8 @@ def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them
             bill,
         )
         tighter = campaign(128, hardware=hardware, max_watts=most, max_cost=least - 1)
-        with pytest.raises(Unbuildable, match="max_cost"):
-            check_limit(tighter.limits, "max_cost", order_cost(LEAF_SPINE, tighter))
+        with pytest.raises(InputError, match="max_cost"):
+            export(tighter, LEAF_SPINE, "bom")
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -170,7 +179,10 @@ def test_a_quote_with_terms_gets_the_cheapest_mix_with_no_limit_on_cost(seed):
     hardware["extras"] = [{"name": "manual", "per": "fabric", "price": 0}]
     for most in np.linspace(watts.min(), watts.max(), 5).astype(int).tolist():
         question = campaign(128, hardware=hardware, max_watts=most)
-        assert order_cost(LEAF_SPINE, question) == cost[watts <= most].min()
+        built = assemble(LEAF_SPINE, question)
+        totals = install(built, question).totals
+        assert totals.cost == cost[watts <= most].min() * MONEY_UNITS
+        assert built.bill.watts <= most and totals.milliwatts <= 1000 * most
 
 
 def test_twin_modules_are_cooled_one_by_one_though_no_links_are_parallel():

@@ -29,7 +29,15 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
-from tests.fabric.campaigns import CABLES, NICS, cable_list, random_genome, renamed, switch
+from tests.fabric.campaigns import (
+    CABLES,
+    NICS,
+    cable_list,
+    order_cost,
+    random_genome,
+    renamed,
+    switch,
+)
 from tests.fabric.site_checker import FORMATS, check_exports
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "halls.yaml"
@@ -284,7 +292,13 @@ def test_the_cheapest_switch_that_the_racks_can_hold_is_bought(bulk, network_rac
     values = stated(site, hardware={"switches": switches})
     candidate = assemble(LEAF_SPINE, campaign := parsed(values))
     alone = parsed(stated(site, hardware={"switches": switches[2:3]}))
-    assert candidate.bill.cost == assemble(LEAF_SPINE, alone).bill.cost
+    spared = assemble(LEAF_SPINE, alone).bill.cost - candidate.bill.cost
+    assert candidate.bill.cost == order_cost(candidate, campaign)
+    if network_racks == 2:  # Three bulky switches fit into the room that the others leave.
+        each = 7000 if "owned" in terms else 2000 if not terms else 1000
+        assert spared == 3 * each
+    else:
+        assert spared == 0
     check_exports(values, exported(campaign, candidate))
 
 

@@ -13,7 +13,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
-from tests.fabric.campaigns import campaign, switch
+from tests.fabric.campaigns import campaign, growing, switch
 from tests.fabric.test_assemblies import fibre, module, nic
 from validation.quotes.cases import case, parsed, without_each_line
 from validation.quotes.properties import checked_order, price_of
@@ -90,7 +90,6 @@ def test_built_in_optics_count_once_for_each_cage_as_pluggable_ones_do():
     assert optics(built_in=True, price=0) == optics() == (256, 384, 0)
 
 
-@pytest.mark.usefixtures("first_orders")
 @pytest.mark.parametrize("seed", [600035, 600155])
 def test_a_wiring_whose_priced_switches_lack_cages_gets_others(seed):
     """The second one's racks have power for those only in another placing."""
@@ -128,7 +127,6 @@ def test_a_straight_fibre_does_not_hide_the_legs_of_a_cheap_long_shuffle():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/a-fibre-hides-a-shuffle")
 def test_a_straight_fibre_does_not_raise_the_price_of_phases():
     values, genome = case(931205, rich=True)
     less = dict(without_each_line(values))["mmf-1x1-8m"]
@@ -147,7 +145,6 @@ def test_hosts_with_no_twins_share_wide_shuffles():
     assert checked_order(genome, parsed(values)).is_optimal
 
 
-@pytest.mark.usefixtures("first_orders")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
 def test_an_order_of_full_switches_is_near_its_price():
     values, genome = case(900020, rich=True)
@@ -256,10 +253,25 @@ def test_each_rack_with_power_to_spare_gets_a_cheaper_switch():
     assert order.is_optimal and Counter(order.switches) == {"hot": 2, "cool": 10}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/spare-power-beats-the-price")
 def test_no_order_on_a_site_costs_less_than_its_price():
     built = assemble(LEAF_SPINE, quote := with_hot_switches(2.5))
     assert checked_order(built, quote).cost >= built.bill.cost * MONEY_UNITS
+
+
+def test_a_model_that_fits_no_rack_lowers_no_price():
+    bill = assemble(LEAF_SPINE, with_hot_switches(2.0)).bill
+    assert (bill.cost, bill.may_cost_more) == (195_200, False)
+
+
+def test_the_price_of_a_rich_quote_counts_on_its_racks_spare_room():
+    values, genome = case(931410, rich=True)
+    assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
+
+
+def test_the_price_of_phases_counts_on_it_too():
+    built = assemble(LEAF_SPINE, quote := growing(with_hot_switches(2.5), 128, 256))
+    assert checked_order(built, quote).cost >= built.bill.cost * MONEY_UNITS
+    assert sum(each.present_cost for each in built.rollout.orders) == round(built.bill.cost * 1e9)
 
 
 def test_a_plain_quote_is_ordered_with_no_programme_in_shares(monkeypatch):

@@ -4,11 +4,20 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.order.check import check_order
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from tests.fabric.campaigns import campaign, growing, order_cost, switch
 from tests.fabric.test_assemblies import exported, fibre, module, nic, quantities
 from tests.fabric.test_growth import LEAF_SPINE, number_of, rows
+from tests.open_bugs import open_bug
 from validation.quotes.cases import case, parsed, without_each_line
-from validation.quotes.properties import PROPERTIES, cost_of, price_of, the_bill_is_the_cheapest
+from validation.quotes.properties import (
+    PROPERTIES,
+    checked_order,
+    cost_of,
+    price_of,
+    the_bill_is_the_cheapest,
+)
 
 AOC = {"name": "aoc", "gbps": 400, "max_m": 100, "price": 1000}
 TWO_NICS = [nic(1, 400, price=1200), nic(1, 400, name="other", price=3000)]
@@ -94,15 +103,19 @@ def test_a_twin_module_that_some_links_need_is_not_bought_for_others_to_leave_ha
     assert (bought["twin"], bought["single"]) == (16, 2)
 
 
-@pytest.mark.parametrize("lengths", [(10, 30), (3, 5, 8, 12, 30)])
-def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(lengths):
+def shuffled_zcube(lengths):
     modules = [
         module("quad", ["sw"], {400: 1, 200: 2}, connectors=1),
         module("twin", ["host"], {200: 2}, connectors=1),
     ]
     fibres = [fibre(metres, price=metres, ends=(2, 2)) for metres in lengths]
     hardware = {"nics": [nic(2, 200)], "cables": [], "modules": modules, "fibres": fibres}
-    bom, cables = exported(campaign(1024, 64, hardware=hardware), "zcube")
+    return exported(campaign(1024, 64, hardware=hardware), "zcube")
+
+
+@pytest.mark.parametrize("lengths", [(10, 30), (3, 5, 8, 12, 30)])
+def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(lengths):
+    bom, cables = shuffled_zcube(lengths)
     connectors = {(row["b_label"].rpartition("s")[0], row["cable"]) for row in cables}
     for row in cables:
         is_gpu = row["a"].startswith("gpu")
@@ -111,6 +124,20 @@ def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(le
     for name in {row["cable"] for row in cables}:
         listed = {row["assembly"] for row in cables if row["cable"] == name}
         assert quantities(bom)[name] == len(listed) >= sum(own == name for _, own in connectors) / 4
+
+
+@pytest.mark.parametrize(
+    "lengths",
+    [pytest.param((10, 30), marks=open_bug("shuffles-can-leave-a-wide-gap")), (3, 5, 8, 12, 30)],
+)
+def test_the_links_of_each_length_take_the_fewest_shuffles(lengths):
+    """No two GPUs have the same two leaves, so each takes a shuffle. Other links go four to one."""
+    _, cables = shuffled_zcube(lengths)
+    between = [row for row in cables if not row["a"].startswith("gpu")]
+    assert len({row["assembly"] for row in cables if row["a"].startswith("gpu")}) == 1024
+    for name in {row["cable"] for row in between}:
+        own = [row["assembly"] for row in between if row["cable"] == name]
+        assert len(set(own)) == -(-len(own) // 4)
 
 
 def test_a_phase_buys_licences_for_the_ports_that_it_brings_into_use():
@@ -158,6 +185,18 @@ def test_a_line_of_a_hard_quote_adds_nothing_to_the_price(seed, line):
     assert price_of(values, genome) <= price_of(dict(without_each_line(values))[line], genome)
 
 
+@pytest.mark.parametrize(
+    ("seed", "line"), [(91385, "mmf2"), (101714, "smf1"), (101743, "mmf2"), (100458, "smf1")]
+)
+def test_a_line_of_a_hard_quote_adds_nothing_to_the_order(seed, line):
+    values, genome = case(seed)
+    assert cost_of(values, genome) <= cost_of(dict(without_each_line(values))[line], genome)
+
+
+def test_a_hard_quote_costs_no_more_than_an_order_that_a_beam_search_found():
+    assert cost_of(*case(920)) <= 760_317.2
+
+
 @pytest.mark.parametrize("seed", [734, 10040, 10218, 70887, 70945, 90301])
 def test_a_small_quote_whose_cheapest_order_mixes_its_parts(seed):
     the_bill_is_the_cheapest(seed)
@@ -172,6 +211,9 @@ def test_a_limit_on_cost_that_the_cheapest_phases_keep_changes_nothing():
     values, genome = case(91797)
     free = assemble(genome, parsed(values))
     assert price_of(values | {"limits": {"max_cost": free.rollout.cost}}, genome) == free.bill.cost
+    totals = check_order(checked_order(free, parsed(values)), free.wiring, parsed(values))
+    limits = {"max_cost": sum(totals.paid) / MONEY_UNITS}
+    assert cost_of(values | {"limits": limits}, genome) <= totals.cost / MONEY_UNITS
 
 
 def test_an_order_is_lifted_only_just_over_its_discount():

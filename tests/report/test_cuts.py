@@ -10,11 +10,15 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.offers import bid_notes, bids
+from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.shared_parts import SharedParts
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.simulate.ordering import order_result
 from fabricsearch.simulate.result import PhaseScore
 from tests.report import samples
 
@@ -46,7 +50,11 @@ def priced(question):
         same = {n: getattr(result, n, 0) for n in PhaseScore.__struct_fields__}
         for own, order in zip(built.phases, built.phases and built.rollout.orders, strict=True):
             phases.append(PhaseScore(**same | {"cost": order.cost / 1e9, "watts": own.bill.watts}))
-        yield replace(result, design=design, phases=phases or None, **built.bill._asdict())
+        yield replace(result, design=design, phases=tuple(phases), **built.bill._asdict())
+
+
+def cuts_of(question):
+    return Cuts(*points(priced(question)), SharedParts(question, "a"))
 
 
 def ranking(cut, least, times=1.25):
@@ -81,9 +89,7 @@ def test_each_phases_order_has_its_own_threshold(seed):
     discounts = [{"from": rng.randint(200_000, 400_000), "off": off} for off in (0.05, 0.2)]
     cluster = {"phases": [{"gpus": 64}, {"gpus": 128, "months": 24}]}
     more = {"hardware": {"price_per_watt": 5}, "growth": {"max_moved_cables": 0}}
-    cuts = Cuts(
-        *points(priced(own := campaign(offer("a", 1, discounts), cluster=cluster, **more))), own
-    )
+    cuts = cuts_of(campaign(offer("a", 1, discounts), cluster=cluster, **more))
     for cut in -0.25, 0.125, 0.25, 0.5:
         [after] = priced(campaign(offer("a", 1 - cut, discounts), cluster=cluster, **more))
         assert cuts.cost_after(cut) == pytest.approx(after.cost, abs=0.1)
@@ -107,5 +113,61 @@ def test_a_cut_counts_the_discount_on_mixed_nics():
         limits = {"max_watts": 256 * 9 + 64 * 10, "max_cost": 612_000 * times}
         return campaign(own, limits=limits)
 
-    cuts, [after] = Cuts(*points(priced(mixed(1))), mixed(1)), priced(mixed(0.75))
+    cuts, [after] = cuts_of(mixed(1)), priced(mixed(0.75))
     assert cuts.cost_after(0.25) == after.cost == 459_000
+
+
+def sharing(kinds, times, discounts=(), **more):
+    """A campaign of one offer, whose own parts are so many `times` as dear. These are shared."""
+    own, usual = offer("a", times, discounts), offer("a", 1)["hardware"]
+    hardware = more.pop("hardware", {}) | {kind: usual[kind] for kind in kinds}
+    own["hardware"] = {kind: each for kind, each in own["hardware"].items() if kind not in kinds}
+    return campaign(own, hardware=hardware, **more)
+
+
+def test_a_loser_is_told_the_cut_that_makes_its_own_prices_the_winners():
+    offers = [offer("acme", 1), offer("bolt", 1.25)]
+    nics, _ = (each["hardware"].pop("nics") for each in offers)
+    question = campaign(*offers, hardware={"nics": nics})
+    winner, loser = bids(Ranking(question, points(priced(question))))
+    assert (winner.cut, loser.cut) == pytest.approx((-0.25, 0.2))
+
+
+PHASES = {"phases": [{"gpus": 64}, {"gpus": 128, "months": 24}]}
+OWNED = {"years": 5, "price_per_kwh": 0.1}
+
+
+@pytest.mark.parametrize("kinds", [["nics"], ["cables"], ["nics", "cables"], ["switches"]])
+@pytest.mark.parametrize("more", [{}, {"ownership": OWNED}])
+@pytest.mark.parametrize("discounts", [[], [{"from": 600_000, "off": 0.1}]])
+def test_no_cut_lowers_the_price_of_shared_parts(kinds, more, discounts):
+    if discounts:  # Its price is then a floor, and only its order tells its parts.
+        check_ordered(lambda times: sharing(kinds, times, discounts, **more))
+        return
+    cuts = cuts_of(sharing(kinds, 1, discounts, **more))
+    for cut in -0.25, 0.125, 0.5:
+        [after] = priced(sharing(kinds, 1 - cut, discounts, **more))
+        assert cuts.cost_after(cut) == pytest.approx(after.cost, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_an_order_tells_what_each_phase_spends_on_shared_parts(seed):
+    rng = Random(seed)
+    kinds = rng.sample(["nics", "cables", "switches"], rng.randint(1, 2))
+    discounts = [{"from": rng.randint(200_000, 400_000), "off": 0.2}]
+    support = {"name": "support", "per": "switch", "price": 900, "discounts": [{"off": 0.3}]}
+    more = {"cluster": PHASES, "growth": {"max_moved_cables": 0}, "ownership": OWNED}
+    check_ordered(lambda n: sharing(kinds, n, discounts, hardware={"extras": [support]}, **more))
+
+
+def check_ordered(question_at):
+    def ordered(question):
+        [result], own = priced(question), question.for_offer("a")
+        order = order_result(assemble(result.design, own), own, Catalogue(own))
+        return with_order(result, order)
+
+    cuts = Cuts(*points([ordered(question_at(1))]), SharedParts(question_at(1), "a"))
+    for cut in -0.25, 0.125, 0.5:
+        assert cuts.cost_after(cut) == pytest.approx(ordered(question_at(1 - cut)).cost, abs=0.1)
+        windows = cuts.within(cuts.cost_after(cut), float("inf"))
+        assert any(least == pytest.approx(cut) for least, _ in windows)

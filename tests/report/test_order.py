@@ -8,17 +8,21 @@ import shutil
 import subprocess
 import zipfile
 from html import unescape
+from operator import mul
 
 import pytest
 from python_calamine import CalamineWorkbook
 
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.prose import text
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.unpriced import unpriced_html
-from tests.fabric.campaigns import growing, order_cost
+from fabricsearch.simulate.evaluator import Evaluator
+from tests.fabric.campaigns import campaign, growing, order_cost
 from tests.fabric.test_assemblies import superpod
 from tests.report import samples
 
@@ -55,7 +59,8 @@ def test_the_workbook_has_each_part_number_once_and_the_spares_apart():
     assert (facts["Order"], facts["Spares"]) == (bought[-1][-1], 77_000) == (3_460_700, 77_000)
     assert (facts["To pay"], facts["Already owned"]) == (3_183_930, "8 x QM9700")
     cost = order_cost(named_baseline("rail-optimized", quote()).candidate, quote())
-    assert facts["To pay"] + summary[-1][1] == cost
+    assert facts["To pay"] + facts["Power, which the cost also counts"] == facts["Cost"] == cost
+    assert [row[0] for row in summary[-2:]] == ["Cost", "Proved floor on its cost"]
     sheet = zipfile.ZipFile(io.BytesIO(data)).read("xl/worksheets/sheet1.xml").decode()
     assert all(re.fullmatch(r"E\d\*F\d|SUM.*", f) for f in re.findall("<f>(.*?)</f>", sheet))
 
@@ -88,14 +93,15 @@ def cells(data):
 def recalculated(book, sheet, address):
     formula, value = book.get((sheet, address), ("", 0))
     formula = re.sub(
-        r"([A-G])(\d+):[A-G](\d+)",
-        lambda m: ",".join(f"{m[1]}{row}" for row in range(int(m[2]), int(m[3]) + 1)),
+        r"(\w+!|)([A-G])(\d+):[A-G](\d+)",
+        lambda m: ",".join(f"{m[1]}{m[2]}{row}" for row in range(int(m[3]), int(m[4]) + 1)),
         formula,
     )
     formula = re.sub(
         r"(?:(\w+)!)?([A-G]\d+)", lambda m: str(recalculated(book, m[1] or sheet, m[2])), formula
     )
     functions = {"SUM": lambda *x: sum(x), "MAX": lambda *x: max(x), "ROUND": round}
+    functions["SUMPRODUCT"] = lambda *x: sum(map(mul, x, x[len(x) // 2 :]))
     functions["ROUNDDOWN"] = lambda x, digits: math.floor(x * 10**digits) / 10**digits
     return eval(formula, functions) if formula else value
 
@@ -113,6 +119,34 @@ def test_discounts_follow_a_price_that_is_changed_in_the_workbook(price):
     edited = {at: ("", price) if c == ("", 30_000) else c for at, c in workbook(30_000).items()}
     *_, (_, to_pay) = workbook(price).values()
     assert recalculated(edited, *list(edited)[-1]) == pytest.approx(to_pay, abs=0.02)
+
+
+def test_no_formula_grows_with_the_lengths_or_the_parts_that_have_discounts():
+    """Excel takes 8,192 characters."""
+    tiers = [{"from": 100 * n, "off": n / 100} for n in range(1, 9)]
+    cable = {"name": "aoc", "gbps": 400, "max_m": 500, "price": 900, "price_per_m": 3}
+    hardware = {"cables": [cable | {"spares": 0.02, "discounts": tiers}], "discounts": tiers}
+    extra = {"per": "gpu", "price": 1, "discounts": tiers}
+    hardware["extras"] = [extra | {"name": f"licence {n}"} for n in range(64)]
+    room = {"racks_per_row": 4, "row_pitch_m": 7}
+    book = cells(order(campaign(2048, cluster=room, hardware=hardware)))
+    assert max(len(formula) for formula, _ in book.values()) < 1000
+    *_, (to_pay, (_, amount)) = book.items()
+    assert recalculated(book, *to_pay) == pytest.approx(amount, abs=0.02)
+
+
+def test_no_row_of_the_phases_calls_more_than_the_vendor_s_bill_an_order():
+    hardware = {"price_per_watt": 5}
+    quote = growing(campaign(256, hardware=hardware), 128, 256, max_moved_cables=0)
+    evaluator = Evaluator(quote)
+    result = evaluator.score(named_baseline("rail-optimized", quote).candidate, "screen")
+    [section] = phase_sections(result, quote)
+    rows = {title: figures for title, *figures in section.table.rows}
+    for phase, shown in enumerate(rows["Cost"], 1):
+        facts = dict(sheet_of(order(quote, phase=phase), "Summary"))
+        paid = facts["To pay"] + facts["Power, which the cost also counts"]
+        assert shown == text.money(paid) != text.money(facts["To pay"])
+    assert "Order" not in rows
 
 
 def phased_workbook(price=30_000, **options):

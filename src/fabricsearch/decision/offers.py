@@ -11,6 +11,7 @@ from fabricsearch.decision.cuts import Cuts, Window
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.point import KEY_DIGITS, Point
 from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.shared_parts import SharedParts
 from fabricsearch.prose import text
 from fabricsearch.simulate.result import Result
 
@@ -26,7 +27,7 @@ class Bid(Struct, frozen=True):
     wins_below: float | None = None
     """What that wiring costs after the `cut`. It is negative if no cut wins."""
     cut: float | None = None
-    """The share off all its prices past which it wins. None if no other offer has a wiring.
+    """The share off its own parts' prices past which it wins. None if no other offer has a wiring.
 
     It is 1 or more if even free parts would lose. The winner's is the rise that its best can bear,
     as a negative share.
@@ -64,7 +65,7 @@ def share_left(bid: Bid, ranking: Ranking) -> float:
     point = next((each for each in ranking.wirings if each.key == bid.wins_with), None)
     if not (point and point.cost) or bid.cut is None or bid.cut >= 1:
         return 0
-    return Cuts(point, ranking.campaign).cost_after(bid.cut) / point.cost
+    return Cuts(point, SharedParts(ranking.campaign, bid.offer)).cost_after(bid.cut) / point.cost
 
 
 def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]]:
@@ -76,7 +77,7 @@ def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]
             is_winner = offer == next(iter(best))
             margin = _margin(ranking, filters, offer, rival, own if is_winner else None)
         if margin:
-            below = Cuts(own, campaign).cost_after(margin.cut) if own else None
+            below = Cuts(own, SharedParts(campaign, offer)).cost_after(margin.cut) if own else None
             below = min(below, -1) if below is not None and margin.cut >= 1 else below
             bid = Bid(offer, bid.best, below, margin.cut, margin.point.key)
         found.append((bid, margin))
@@ -104,7 +105,8 @@ def _margin(
             if point.order_cost > (filters.max_order or math.inf):
                 speed = whole.useful_step_s(counterpart) / uncapped.useful_step_s(point)
                 wirings.append((point, contests.get(point.key, (point, speed))[1]))
-    if not (terms := [(p, speed, Cuts(p, campaign)) for p, speed in wirings if admits(p)]):
+    shared = SharedParts(campaign, offer)
+    if not (terms := [(p, speed, Cuts(p, shared)) for p, speed in wirings if admits(p)]):
         return None
 
     def least(gpu_price: float, start: float = 0) -> _Margin:
@@ -126,7 +128,7 @@ def _margin(
     if ranking.gpu_price is not None:
         return least(ranking.gpu_price)
     fronts = [p for o in campaign.offers for p in whole.worthwhile(whole.of_offer(o.name).wirings)]
-    return _under_its_own_guess(least, offer, Ranking(campaign, fronts))
+    return _under_its_own_guess(least, shared, Ranking(campaign, fronts))
 
 
 def _as_stated(ranking: Ranking) -> Campaign:
@@ -135,10 +137,12 @@ def _as_stated(ranking: Ranking) -> Campaign:
 
 
 def _under_its_own_guess(
-    least: Callable[[float, float], _Margin], offer: str, few: Ranking
+    least: Callable[[float, float], _Margin], shared: SharedParts, few: Ranking
 ) -> _Margin:
     """The guess at a GPU's price follows the cheapest serious fabric, and so may follow a cut."""
-    own = {p.key: Cuts(p, few.campaign) for p in few.wirings if p.result.design.offer == offer}
+    own = {
+        p.key: Cuts(p, shared) for p in few.wirings if p.result.design.offer == shared.offer.name
+    }
 
     def after(cut: float) -> _Margin:
         costs = {key: each.cost_after(cut) for key, each in own.items()}
@@ -154,7 +158,7 @@ def _under_its_own_guess(
         middle = (loses + wins) / 2
         loses, wins = (loses, middle) if after(middle).cut <= middle else (middle, wins)
     last = after(wins)
-    return last._replace(cut=wins, cost=Cuts(last.point, few.campaign).cost_after(wins))
+    return last._replace(cut=wins, cost=Cuts(last.point, shared).cost_after(wins))
 
 
 def _budgets(point: Point, filters: Filters) -> list[float]:
@@ -215,9 +219,10 @@ def _loser_note(bid: Bid, margin: _Margin | None, is_limited: bool) -> str:
     share = text.percent(_shown(margin.cut))
     which = f" with {point.key[:KEY_DIGITS]}" * (not bid.best or bid.best.key != point.key)
     cut = f"{text.money(point.cost - cost)} ({share})"
-    note += f" It would win{which} below {text.money(cost)}, a cut of {cut}."
+    note += f" It would win{which} below {text.money(cost)}, a cut of {cut}"
+    note += f" from that wiring's {text.money(point.cost)}." if which else "."
     if not math.isclose(margin.cut * point.cost, point.cost - cost, rel_tol=0.01):
-        note += " That share is off its list prices, and not off its total."
+        note += " That share is off its list prices for its own parts, and not off its total."
     if gap:
         low = text.percent(text.rounded_share(gap[0], math.floor))
         high = text.percent(min(1, _shown(gap[1])))

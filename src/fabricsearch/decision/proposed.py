@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fabricsearch.decision.records import Proposal
 from fabricsearch.fabric.design import CableList
 from fabricsearch.importing.notes import counts_checked
@@ -30,6 +32,17 @@ def given_names(proposals: Iterable[Proposal]) -> dict[str, Given]:
     for proposal in proposals:
         by_key[proposal.key].append(proposal)
     return {key: _given(own) for key, own in by_key.items()}
+
+
+def with_its_design(result: Result, others: Iterable[Result]) -> Result:
+    """Give a result its key's one design: its order's, or else that of its first saved result.
+
+    Each stage keeps the design of whoever asked for it, and a user's cable list has its own names.
+    So the designs of a proposed key may differ, while its files must not.
+    """
+    own = (each for each in (*others, result) if each.key == result.key)
+    first = min(own, key=lambda each: (each.stage != "order", each.position))
+    return replace(result, design=first.design)
 
 
 def _given(proposals: list[Proposal]) -> Given:

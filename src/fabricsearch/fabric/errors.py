@@ -18,3 +18,7 @@ class Unbuildable(InputError):
 
     def __reduce__(self) -> tuple[type["Unbuildable"], tuple[object, ...]]:
         return Unbuildable, (self.limit, str(self), self.excess)
+
+
+class SolverFault(RuntimeError):
+    """A solver failed, or its order failed the check. That says nothing of the wiring."""

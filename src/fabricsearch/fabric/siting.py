@@ -3,7 +3,8 @@
 Lengths decide the parts, and the parts decide how many switches a rack holds. So a switch is given
 the power that it would draw with the hottest optics on offer, and the wiring is placed again if it
 is bought with other switches than were assumed. It is also placed for lower or cooler models, and
-without optics that it need not buy. The cheapest choice that fits is bought.
+without optics that it need not buy. The cheapest choice that fits is bought. If it does without
+cheaper parts, its price still counts on those where a rack has room to spare, as an order would.
 """
 
 from collections import defaultdict
@@ -30,7 +31,7 @@ from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Kind, 
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.price import Price
 from fabricsearch.fabric.pricing.wanted import Wanted
-from fabricsearch.fabric.tender import Deal, best_deal
+from fabricsearch.fabric.tender import Deal, best_deal, with_spare_room
 from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import Int32s
 
@@ -79,6 +80,7 @@ def place_and_buy(
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
     tries, found, refusals = [catalogue], list[Sited](), list[Unbuildable]()
     ideals = list[Deal]()  # What the whole quote would buy for each placing, room or none.
+    plans = dict[int, PlacedWiring]()  # By deal, its placing before any cable was moved.
     searched = set[bytes]()  # Lengths for which the whole quote has given a deal.
 
     def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> Iterator[Sited]:
@@ -95,7 +97,7 @@ def place_and_buy(
             if own is not catalogue and plan.steps.tobytes() in searched:
                 return
             ideals.append(buy(plan, catalogue))
-            deal = buy(plan, own)
+            plans[id(deal := buy(plan, own))] = plan
             models, model_of = deal.price.models, deal.price.model_of
             needed = sizes.of_all(models, model_of, switches)
             if (needed <= room).all():
@@ -127,6 +129,8 @@ def place_and_buy(
     if not found:
         raise refusals[0]
     best = min(found, key=lambda each: each.deal.rank)
+    if buy(plans[id(best.deal)], catalogue).rank < best.deal.rank:
+        best = best._replace(deal=with_spare_room(best.deal, catalogue, campaign))
     best.deal.within(campaign.limits)
     return best
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign, Limits
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.growth.orders import Phasing, Rollout
+from fabricsearch.fabric.growth.orders import Phasing, Rollout, orders_of
 from fabricsearch.fabric.pricing.bands import bands_of
 from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, to_units
@@ -70,6 +70,25 @@ def best_deal(
         if not deal.rollout or is_sound(deal.rollout):
             return deal
     return deals[0]._replace(rank=deals[0].rank._replace(is_faulty=True))
+
+
+def with_spare_room(deal: Deal, catalogue: Catalogue, campaign: Campaign) -> Deal:
+    """Lower a deal's bill to a floor on any order from the whole catalogue, in the same racks.
+
+    The deal left out parts for which some rack has no room, but an order may put those in others.
+    Its own `price` and `rank` stay, since they are known to fit and an order starts from them.
+    """
+    best, rollout, limits = deal, deal.rollout, campaign.limits
+    moves = [each.moved_cables for each in rollout.orders] if rollout else []
+    budget = budget_of(limits, to_units(campaign.growth.price_per_move, MONEY_UNITS) * sum(moves))
+    for protocol in protocols_for(deal.wanted, catalogue):
+        with suppress(Unbuildable):
+            price = price_of(deal.wanted, protocol, budget, in_racks=True)
+            if rollout:
+                rollout = rollout._replace(price=price, orders=orders_of(price, moves, campaign))
+            if (own := _deal(deal.wanted, price, rollout, limits)).rank[1:4] < best.rank[1:4]:
+                best = own
+    return deal._replace(rollout=best.rollout, bill=best.bill)
 
 
 def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:

@@ -9,7 +9,7 @@ from fabricsearch.simulate.result import Result
 _ROWS = [
     "Month",
     "GPUs",
-    "Order",
+    "Cost",
     "Cables moved",
     "Switches",
     "Links",
@@ -34,7 +34,13 @@ def phase_sections(result: Result, campaign: Campaign) -> list[Section]:
     table = Table(["", *titles], [*map(list, zip(_ROWS, *columns, strict=True))])
     if not columns:
         return []
-    return [Section("Phases", [f"By {result.stage} scores. {weights_sentence(campaign)}"], table)]
+    notes = [f"By {result.stage} scores. {weights_sentence(campaign)}"]
+    if campaign.ownership or campaign.price_per_watt or any(p.moved_cables for p in result.phases):
+        notes.append(
+            "A phase's cost is its order, its moves, and any priced power and replacements of its"
+            " parts. Its own workbook says what the vendor is paid."
+        )
+    return [Section("Phases", notes, table)]
 
 
 def phase_notes(result: Result, campaign: Campaign) -> list[str]:

@@ -1,12 +1,14 @@
 """A wiring's order, as the result that is saved of it."""
 
+from collections import Counter
+
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.errors import SolverFault, Unbuildable
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import FaultyOrder
 from fabricsearch.fabric.order.fitted import Fitted
@@ -15,13 +17,30 @@ from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.order.stored import packed, unpacked
 from fabricsearch.fabric.pricing.bill import Bill, check_limit, order_cost
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
+from fabricsearch.fabric.pricing.catalogue import (
+    MONEY_UNITS,
+    POWER_UNITS,
+    Catalogue,
+    PartKey,
+    from_units,
+)
+from fabricsearch.fabric.pricing.terms import Item
 from fabricsearch.fabric.pricing.wear import failure_rates
-from fabricsearch.simulate.result import MAX_LAYOUT_BYTES, SIMULATOR, Installed, Result, SavedOrder
+from fabricsearch.simulate.result import (
+    MAX_LAYOUT_BYTES,
+    SIMULATOR,
+    Installed,
+    Result,
+    SavedOrder,
+    Spent,
+)
 
 
 def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue) -> Result:
-    """It is a failed one unless an order is found that passes its check and keeps the limits."""
+    """It is a failed one unless an order is found that keeps the limits.
+
+    An order that fails its check is the solver's fault and no verdict, so that raises SolverFault.
+    """
     wiring = candidate.wiring
     result = Result(
         key=wiring.key, stage="order", simulator=SIMULATOR["order"], design=candidate.design
@@ -29,7 +48,9 @@ def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue)
     try:
         order = solve_order(candidate, catalogue, campaign)
         check_limits(totals := check_order(order, wiring, campaign), campaign)
-    except (FaultyOrder, Unbuildable) as refusal:
+    except FaultyOrder as fault:
+        raise SolverFault(str(fault)) from fault
+    except Unbuildable as refusal:
         return replace(result, outcome="failed", reason=str(refusal))
     layout = packed(order, wiring.graph)
     layout = layout if len(layout) <= MAX_LAYOUT_BYTES else b""
@@ -61,6 +82,7 @@ def with_totals(
         )
         for each in totals.fitted
     )
+    spent = tuple(_spent(items, catalogue) for items in order.items if catalogue.is_an_offer)
     return replace(
         result,
         cost=cost,
@@ -68,8 +90,21 @@ def with_totals(
         watts=installed[-1].watts,
         failure_rates=rates_of(last, catalogue),
         order=SavedOrder(
-            floor, order.is_optimal, tuple(paid), layout, installed, result.is_as_priced
+            floor, order.is_optimal, tuple(paid), layout, installed, result.is_as_priced, spent
         ),
+    )
+
+
+def _spent(items: list[Item], catalogue: Catalogue) -> tuple[Spent, ...]:
+    """Return what one phase's lines spend on each part."""
+    paid, upkeep = Counter[PartKey](), Counter[PartKey]()
+    for item in items:
+        if (key := item.applies_to or (item.kind, item.part.name)) in catalogue.products:
+            paid[key] += item.quantity * item.unit_price
+            upkeep[key] += item.quantity * catalogue.upkeep(item.part) * (item.status != "spare")
+    return tuple(
+        Spent(*key, from_units(paid[key], MONEY_UNITS), from_units(upkeep[key], MONEY_UNITS))
+        for key in paid
     )
 
 

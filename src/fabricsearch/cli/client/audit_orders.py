@@ -51,5 +51,6 @@ def _recount(saved: Result, design: Design, campaign: Campaign) -> None:
     require(wiring.key == saved.key, "its design has another key")
     counted = recounted(saved, wiring, campaign)
     if counted.order and saved.simulator != SIMULATOR["order"]:  # It saved no counts of parts.
-        counted = replace(counted, order=replace(counted.order, installed=()), failure_rates=None)
+        totals = replace(counted.order, installed=(), spent=())
+        counted = replace(counted, order=totals, failure_rates=None)
     require(counted == saved, "it misstates its totals")

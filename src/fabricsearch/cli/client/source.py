@@ -21,6 +21,7 @@ from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import Orders, with_order
 from fabricsearch.decision.own import as_weighed
+from fabricsearch.decision.proposed import with_its_design
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
@@ -461,7 +462,7 @@ class Source(ABC):
         else:
             overview = self.overview(_picking(stage)).at_gpu_price(gpu_price)
             result = with_role(overview, name, filters or UNFILTERED, offer)
-        return self._whole(result)
+        return self._whole(self._with_its_design(result))
 
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
@@ -495,6 +496,15 @@ class Source(ABC):
 
     def _whole(self, result: Result) -> Result:
         return replace(result, design=self.complete(result.design))
+
+    def _with_its_design(self, result: Result) -> Result:
+        """Only the results of a key that a user has proposed can differ in their designs."""
+        if all(each.key != result.key for each in self.proposals()):
+            return result
+        if order := self.saved_order(result.key):
+            return with_its_design(result, [order])
+        marked = chain.from_iterable(map(self.marked, SCORED_STAGES))
+        return with_its_design(result, chain(self.first_results([result.key]), marked))
 
     def _argument(self) -> str:
         """What commands call it, if not by its ID."""

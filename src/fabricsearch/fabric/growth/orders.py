@@ -67,6 +67,16 @@ def deferral(cost: int, worth: Decimal) -> int:
     return int(cost * (1 - worth)) // CENT * CENT
 
 
+def orders_of(price: Price, moves: list[int], campaign: Campaign) -> list[Order]:
+    """Return what each phase pays for the parts of this price, and for so many moves."""
+    per_move, orders = to_units(campaign.growth.price_per_move, MONEY_UNITS), []
+    worths = weights_of(campaign).of_cost
+    for own, worth, moved in zip(price.instalments, worths, moves, strict=True):
+        cost = own.amounts.cost + per_move * moved
+        orders.append(Order(cost, cost - deferral(cost, worth), own.amounts.milliwatts, moved))
+    return orders
+
+
 class Phasing:
     """When each of a wiring's parts is bought, whichever they are, and which cables are moved."""
 
@@ -119,8 +129,5 @@ class Phasing:
         lodging = self._lodging if any(self.moves) else None
         if lodging and not lodging.has_room(price, self.schedule.home):
             return None
-        orders = []
-        for own, worth, moved in zip(price.instalments, self._worth, self.moves, strict=True):
-            cost = own.amounts.cost + self._per_move * moved
-            orders.append(Order(cost, cost - deferral(cost, worth), own.amounts.milliwatts, moved))
+        orders = orders_of(price, self.moves, self._campaign)
         return Rollout(self.schedule, self.wanted.plan, price, orders)

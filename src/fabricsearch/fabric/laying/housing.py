@@ -2,13 +2,12 @@
 
 from collections.abc import Sequence
 
-from fabricsearch.fabric.floor import NO_LIMIT
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.laying.columns import distinct, members_of
-from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.fitting import Fitted
-from fabricsearch.fabric.pricing.programme import Programme, Terms, times
-from fabricsearch.fabric.pricing.vertex import exact
+from fabricsearch.fabric.pricing.programme import Programme, times
+from fabricsearch.fabric.pricing.racks import limit_rack
 from fabricsearch.fabric.tender import Deal
 
 
@@ -29,37 +28,11 @@ def house(
     )
     columns = deal.wanted.plan.places.column[deal.wanted.racks :][racks.example].tolist()
     held = (tuple(sorted(class_of[members].tolist())) for members in members_of(racks.of))
-    sizes = [_size(each, catalogue) for each in fitted]
     for own, is_for_servers in dict.fromkeys(
         zip(held, (0 <= column < floor.racks_per_row for column in columns), strict=True)
     ):
-        for at, most in enumerate(floor.server_rack if is_for_servers else floor.network_rack):
-            if most < NO_LIMIT:
-                programme.require([term for each in own for term in sizes[each][at]], 0, most)
-
-
-def _size(fitted: Fitted, catalogue: Catalogue) -> tuple[Terms, Terms]:
-    """Its height, and its watts with its optics. A cable draws half of its own at each end."""
-    heights = {
-        part: model.height_u or catalogue.floor.switch_u for part, model in catalogue.switches
-    }
-    cables = {part.name: part for own in catalogue.cables.values() for part, _ in own}
-    drawn = [(terms, 2 * model.milliwatts) for model, terms in fitted.models.items()]
-    for (_, plug), phases in fitted.cages.items():
-        if plug.module and not plug.is_built_in:
-            drawn += [(terms, 2 * plug.module.part.milliwatts) for terms in phases.values()]
-    for (_, plug), terms in (each for seats in fitted.seats for each in seats.taken.items()):
-        if plug.medium.is_cable:
-            drawn.append((terms, cables[plug.medium.name].milliwatts))
-    return (
-        [term for model, terms in fitted.models.items() for term in times(terms, heights[model])],
-        [
-            t
-            for terms, halves in drawn
-            if halves
-            for t in times(terms, exact(halves, 2 * POWER_UNITS))
-        ],
-    )
+        room = floor.server_rack if is_for_servers else floor.network_rack
+        limit_rack(programme, catalogue, [fitted[each] for each in own], room)
 
 
 def _lodge(

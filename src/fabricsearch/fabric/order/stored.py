@@ -42,6 +42,8 @@ class _Stored(NamedTuple):
     floor: str
     is_optimal: bool
     columns: list[bytes]
+    is_by_distance: bool = False
+    """Whether lengths are sorted by the distance between their racks. In 0.8.0 they were not."""
 
 
 _Coder = Callable[[str, tuple[Integers, ...]], Integers]
@@ -62,11 +64,11 @@ def packed(order: Order, graph: Graph) -> bytes:
         columns.append(zigzag.view(np.uint8).reshape(-1, 4).T.tobytes())
         return np.asarray(column)
 
-    _each_column(graph, len(order.items), write)
+    _each_column(graph, len(order.items), True, write)
     lines = [list(map(_line_of, items)) for items in order.items]
     totals = str(order.cost), str(order.floor), order.is_optimal
     stored = _Stored(
-        order.protocol, order.switches, order.nics, order.names, lines, *totals, columns
+        order.protocol, order.switches, order.nics, order.names, lines, *totals, columns, True
     )
     return zstandard.compress(msgspec.msgpack.encode(stored), _LEVEL)
 
@@ -87,7 +89,8 @@ def unpacked(data: bytes, graph: Graph) -> Order:
             column[np.lexsort(keys[::-1])] = _firsts(values) if name == "assembly" else values
             return column
 
-        places, bought, home, links, ends = _each_column(graph, len(stored.lines), read)
+        columns = _each_column(graph, len(stored.lines), stored.is_by_distance, read)
+        places, bought, home, links, ends = columns
         items = [list(map(_item_of, lines)) for lines in stored.lines]
         totals = int(stored.cost), int(stored.floor), stored.is_optimal
     except (zstandard.ZstdError, msgspec.DecodeError, StopIteration, ValueError) as error:
@@ -96,14 +99,16 @@ def unpacked(data: bytes, graph: Graph) -> Order:
 
 
 def _each_column(
-    graph: Graph, phases: int, code: _Coder
+    graph: Graph, phases: int, is_by_distance: bool, code: _Coder
 ) -> tuple[Places, Integers, Integers, Links, Ends]:
     """Each column is sorted by some that come before it, and that mostly decide it."""
     (a, b, gbps), in_turn = single_links(graph), (np.arange(graph.switches),)
     row, column, bought = (code(name, in_turn) for name in ("row", "column", "bought"))
     home = code("home", (np.arange(phases * graph.switches),)).reshape(phases, -1)
     rack = np.append(np.full(graph.gpus, -1), grouped(row, column).of)
-    phase, steps = code("phase", (a,)), code("steps", (rack[b], rack[a]))
+    axes = (np.append(np.zeros(graph.gpus, np.int64), each) for each in (row, column))
+    apart = [np.where(a < graph.gpus, -1, abs(each[a] - each[b])) for each in axes]
+    phase, steps = code("phase", (a,)), code("steps", (*apart * is_by_distance, rack[b], rack[a]))
     part, node = code("part", (gbps, steps)), np.append(a, b)
     cage = code("cage", (node, *(np.tile(each, 2) for each in (gbps, part, phase))))
     module, lane = (code(name, (node, cage)) for name in ("module", "lane"))

@@ -121,7 +121,7 @@ class Catalogue:
         per_watt = campaign.with_derived(hardware=hardware).price_per_watt
         self.cost_per_milliwatt = to_units(per_watt, MONEY_UNITS // POWER_UNITS)
         self.has_running_costs = bool(campaign.ownership or self.cost_per_milliwatt)
-        self.failures = campaign.failures
+        self.failures, self.is_an_offer = campaign.failures, bool(campaign.offers)
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[PartKey, Product] = {}
         self.discounted: set[PartKey] = set()

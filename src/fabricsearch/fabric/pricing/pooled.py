@@ -21,6 +21,7 @@ from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.fabric.pricing.plain import as_priced_in, coolest_price, plain_price
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
 from fabricsearch.fabric.pricing.programme import Values, total_of
+from fabricsearch.fabric.pricing.racks import RackKinds
 from fabricsearch.fabric.pricing.statement import Statement
 from fabricsearch.fabric.pricing.terms import CENT
 from fabricsearch.fabric.pricing.vertex import Exact
@@ -28,11 +29,11 @@ from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.pricing.ways import Ways
 
 
-def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
+def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget, in_racks: bool = False) -> Price:
     """For one protocol: the least present cost within the budget, or else the nearest to that.
 
     Power comes first, so a price that draws too much is the coolest. Next, one whose order is too
-    large has the smallest. Raises Unbuildable.
+    large has the smallest. It minds the racks' room only if it is `in_racks`. Raises Unbuildable.
     """
     plain, power, order = None, Budget(milliwatts=budget.milliwatts), Budget(order=budget.order)
     if not wanted.timing:  # The cheapest price is also the nearest to a limit on what it all costs.
@@ -41,20 +42,17 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         )
     with suppress(OverflowError):
         plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
-        if plain and _keeps(plain, budget._replace(cost=None)):
-            return plain
-        if plain and not _keeps(plain, power):
-            if not _keeps(coolest := coolest_price(wanted, plain), power):
-                return coolest
-        elif plain:
-            leanest = plain_price(wanted, catalogue.by_price)
-            if _keeps(leanest, power) and not _keeps(leanest, order):
-                return as_priced_in(catalogue, leanest)
-    models = fitting_models(wanted, catalogue)
-    demand = within_cages(demand_of(wanted, catalogue, models, "pooled"), wanted, catalogue, models)
+        if plain and not in_racks and (found := _without_the_solver(wanted, plain, budget)):
+            return found
+    fitting = fitting_models(wanted, catalogue)
+    racks = RackKinds(wanted, catalogue) if in_racks else None
+    demand = demand_of(wanted, catalogue, racks.models(fitting) if racks else fitting, "pooled")
+    demand = within_cages(demand, wanted, catalogue, fitting)
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
         statement = Statement(demand, catalogue, is_whole=False)
+        if racks:
+            racks.limit(statement.programme, demand, statement.switches)
         statement.ledger.close(within, wanted.compact.switch_count)
         if is_coolest:
             statement.ledger.charge_only_power()
@@ -71,6 +69,18 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         is_too_large = least and not _keeps(least, order)
         price = (None if is_too_large else solved(budget)) or least or price
     return price
+
+
+def _without_the_solver(wanted: Wanted, plain: Price, budget: Budget) -> Price | None:
+    """Return a plain quote's price, unless a mix of parts may keep the budget where it does not."""
+    power, order = Budget(milliwatts=budget.milliwatts), Budget(order=budget.order)
+    if _keeps(plain, budget._replace(cost=None)):
+        return plain
+    if not _keeps(plain, power):
+        return None if _keeps(coolest := coolest_price(wanted, plain), power) else coolest
+    leanest = plain_price(wanted, plain.catalogue.by_price)
+    is_too_large = _keeps(leanest, power) and not _keeps(leanest, order)
+    return as_priced_in(plain.catalogue, leanest) if is_too_large else None
 
 
 def _keeps(price: Price, budget: Budget) -> bool:

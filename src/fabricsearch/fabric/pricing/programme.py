@@ -20,6 +20,7 @@ from highspy import (
     SolutionStatus,
 )
 
+from fabricsearch.fabric.errors import SolverFault
 from fabricsearch.fabric.pricing.vertex import Exact, Rows, exact_vertex
 
 Terms = list[tuple[int, Exact]]
@@ -123,9 +124,8 @@ class Programme:
             for bounds in branches:
                 for row in sorted({*held, *bounds}):
                     solver.changeRowBounds(row, *map(float, self._bounds(bounds, row)))
-                solver.run()
                 held, number = bounds, number + 1
-                if solver.getModelStatus() == HighsModelStatus.kOptimal:
+                if _may_have_an_answer(solver):
                     found = solver.getSolution()
                     node = bounds, found.col_value, found.row_value
                     heappush(heap, (solver.getObjectiveValue(), number, *node))
@@ -180,9 +180,8 @@ class Programme:
             now.interrupt(steps * len(self.cost) > work or now.data_out.mip_dual_bound >= below)
 
         solver.cbMipInterrupt.subscribe(step)
-        solver.run()
-        found = solver.getInfo()
-        floor = below if _is_infeasible(solver) else min(found.mip_dual_bound, below)
+        is_possible, found = _may_have_an_answer(solver), solver.getInfo()
+        floor = min(found.mip_dual_bound, below) if is_possible else below
         if found.primal_solution_status != SolutionStatus.kSolutionStatusFeasible:
             return Whole(None, floor, steps * len(self.cost))
         values: list[int] = np.rint(solver.getSolution().col_value).astype(np.int64).tolist()
@@ -208,8 +207,25 @@ class Programme:
         return solver
 
 
-def _is_infeasible(solver: Highs) -> bool:
-    return solver.getModelStatus() == HighsModelStatus.kInfeasible
+def _may_have_an_answer(solver: Highs) -> bool:
+    """Run the solver. Only its proof that there is no answer gives False.
+
+    It catches its own failed allocations and errors, so they are raised again here. No cost is
+    unbounded, so a programme that is "unbounded or infeasible" is infeasible.
+    """
+    solver.run()
+    if solver.getModelStatus() == HighsModelStatus.kUnknown:  # An earlier basis can mislead it.
+        solver.clearSolver()
+        solver.run()
+    match solver.getModelStatus():
+        case HighsModelStatus.kOptimal | HighsModelStatus.kInterrupt:
+            return True
+        case HighsModelStatus.kInfeasible | HighsModelStatus.kUnboundedOrInfeasible:
+            return False
+        case HighsModelStatus.kMemoryLimit:
+            raise MemoryError("the solver ran out of memory")
+        case status:
+            raise SolverFault(f"the solver ended with {solver.modelStatusToString(status)!r}")
 
 
 def times(terms: Iterable[tuple[int, Exact]], factor: Exact) -> Terms:

@@ -124,8 +124,10 @@ class Statement:
 
     def _between(self, low: Plugs, high: Plugs, steps: int, parallel: int, held: int) -> list[Way]:
         # A connector that is bought early keeps its spare lanes, as a whole one does.
-        is_whole = self.programme.is_whole or len(self.demand.worth) > 1
-        found = self._ways.between(low, high, steps, parallel, held, is_whole)
+        # In shares, a shuffle that is bought early may also trade its legs with a later one.
+        is_whole, has_phases = self.programme.is_whole, len(self.demand.worth) > 1
+        keeps = is_whole or has_phases, has_phases and not is_whole
+        found = self._ways.between(low, high, steps, parallel, held, *keeps)
         return [*filter(self._allows, found)] if self._allows else found
 
     def _link(self, cell: Cell) -> list[tuple[Way, Terms]]:

@@ -158,11 +158,19 @@ class Ways:
                 yield Plug(medium, reach, *_use(module, gbps), Line("module", part), bool(built_in))
 
     def _between(
-        self, low: Plugs, high: Plugs, steps: int, parallel: int, held: int, is_whole: bool
+        self,
+        low: Plugs,
+        high: Plugs,
+        steps: int,
+        parallel: int,
+        held: int,
+        is_whole: bool,
+        keeps_shuffles: bool = False,
     ) -> list[Way]:
         """For a link that is one of so many in `parallel`, between ends that may have these plugs.
 
         If its low end is a host's connector, that has `held` links, and otherwise `held` is 0.
+        If it `keeps_shuffles`, none is left out for being dearer than straight fibres.
         """
         found = []
         for medium in sorted({plug.medium for plug in low} & {plug.medium for plug in high}):
@@ -174,7 +182,8 @@ class Ways:
                 continue
             for shape, stock in sorted(self._fibres[medium.name].items()):
                 for line in self._worth_buying(stock, steps, is_whole, shape != (1, 1)):
-                    if shape != (1, 1) and self._is_only_dearer(medium, line, steps, is_whole):
+                    may_drop = shape != (1, 1) and not (keeps_shuffles and min(shape) > 1)
+                    if may_drop and self._is_only_dearer(medium, line, steps, is_whole):
                         continue
                     a, b = ({p.width for p in end if p.reach >= line.steps} for end in ends)
                     for legs in sorted({(shape[0], shape[1]), (shape[1], shape[0])}):

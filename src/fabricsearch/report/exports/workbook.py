@@ -43,10 +43,9 @@ def workbook(plan: ExportPlan) -> dict[str, bytes]:
         ]
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Phase", str(plan.options.phase))] * bool(plan.options.phase)
-        if prices and not plan.options.phase:
-            facts += [("Proved floor on its cost", f"{plan.installation.floor:,f}")]
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
-        sheets.summary(facts, totals, lines, Catalogue(plan.campaign))
+        floor = None if plan.options.phase else plan.installation.floor
+        sheets.summary(facts, totals, lines, Catalogue(plan.campaign), floor)
     return {"order.xlsx": file.getvalue()}
 
 
@@ -66,8 +65,8 @@ class _Sheets:
         self._bold = book.add_format({"bold": True})
         self._money = book.add_format({"num_format": "#,##0.00"})
         self._sum = book.add_format({"num_format": "#,##0.00", "bold": True, "top": 1})
-        self._rows: dict[PartKey, list[tuple[str, int]]] = defaultdict(list)
-        """The sheet and the number of each of a part's rows."""
+        self._rows: dict[PartKey, dict[str, list[int]]] = defaultdict(dict)
+        """By sheet, the numbers of a part's rows. They are consecutive."""
 
     def parts(self, title: str, lines: list[Line]) -> tuple[str, Decimal]:
         """Returns the cell that has the sheet's total, and that total."""
@@ -79,7 +78,7 @@ class _Sheets:
         for row, line in enumerate(lines, 1):
             for column, words in enumerate((line.sku or "", line.name, line.kind)):
                 sheet.write_string(row, column, words)
-            self._rows[line.kind, line.name].append((title, row + 1))
+            self._rows[line.kind, line.name].setdefault(title, []).append(row + 1)
             sheet.write_row(row, 3, (line.length_m, line.quantity))
             self._last_rows[title] = row + 1
             for cell, formula, quantity in self._by_phase(line, row + 1):
@@ -114,8 +113,9 @@ class _Sheets:
         totals: dict[str, tuple[str, Decimal]],
         lines: list[Line],
         catalogue: Catalogue,
+        floor: Decimal | None,
     ) -> None:
-        """Each phase's order has its own discounts."""
+        """Each phase's order has its own discounts. The floor is on the whole cost."""
         sheet = self._book.add_worksheet("Summary")
         sheet.set_column(0, 1, 36)
         for row, fact in enumerate(facts):
@@ -137,9 +137,11 @@ class _Sheets:
                 for title, last in self._last_rows.items()
             ]
             terms = terms if when else [cell for cell, _ in totals.values()]
+            before = len(amounts)
             for key, formula in self._part_discounts(catalogue, column):
                 amounts.append((f"Discount on {key[1]}{when}", formula, given[key]))
-                terms.append(f"B{first + len(amounts)}")
+            if amounts[before:]:
+                terms.append(f"SUM(B{first + before + 1}:B{first + len(amounts)})")
             if catalogue.discounts:
                 total = "+".join(terms)
                 formula = _discount(catalogue.discounts, f"ROUND({total},6)", total)
@@ -149,19 +151,31 @@ class _Sheets:
             sheet.write_string(row, 0, title)
             style = self._sum if row == first + len(amounts) else self._money
             sheet.write_formula(row, 1, f"={formula}", style, amount)
-        for below, kind in enumerate(
-            dict.fromkeys(x.kind for x in lines if x.kind in _NOT_PAID), row + 2
-        ):
-            sheet.write_string(below, 0, f"{_NOT_PAID[kind]}, which the cost also counts")
-            sheet.write_number(below, 1, sum(x.total for x in lines if x.kind == kind), self._money)
+        others = defaultdict[str, Decimal](Decimal)
+        for line in (each for each in lines if each.kind in _NOT_PAID):
+            others[f"{_NOT_PAID[line.kind]}, which the cost also counts"] += line.total
+        for below, (title, amount) in enumerate(others.items(), row + 2):
+            sheet.write_string(below, 0, title)
+            sheet.write_number(below, 1, amount, self._money)
+        last = row + len(others) + bool(others)
+        if others:
+            sheet.write_string(last := last + 1, 0, "Cost")
+            cost = due[1] + sum(others.values())
+            sheet.write_formula(last, 1, f"=SUM(B{row + 1}:B{last})", self._sum, cost)
+        if floor is not None:
+            sheet.write_string(last + 1, 0, "Proved floor on its cost")
+            sheet.write_string(last + 1, 1, f"{floor:,f}")
 
     def _part_discounts(self, catalogue: Catalogue, column: str) -> Iterator[tuple[PartKey, str]]:
         """Each part's discount formula, even if not yet reached, as quantities may be edited."""
         for key, rows in self._rows.items():
             if offered := catalogue.products[key].discounts:
-                quantity = "+".join(f"{sheet}!{column}{row}" for sheet, row in rows)
-                total = "+".join(f"{sheet}!{column}{row}*{sheet}!F{row}" for sheet, row in rows)
-                yield key, _discount(offered, quantity, total)
+                quantities, prices = (
+                    [f"{sheet}!{each}{own[0]}:{each}{own[-1]}" for sheet, own in rows.items()]
+                    for each in (column, "F")
+                )
+                total = "+".join(map("SUMPRODUCT({},{})".format, quantities, prices))
+                yield key, _discount(offered, f"SUM({','.join(quantities)})", total)
 
 
 def _row_of(line: Line) -> tuple[object, ...]:

@@ -80,6 +80,7 @@ class _Order(Struct):
     paid: Annotated[tuple[_Amount, ...], Meta(min_length=1, max_length=MAX_PHASES)]
     layout: Annotated[bytes, Meta(max_length=MAX_LAYOUT_BYTES)]
     installed: tuple[_Installed, ...]
+    spent: tuple[tuple[tuple[str, str, _Amount, _Amount], ...], ...]
 
 
 class _Ranges(Struct):

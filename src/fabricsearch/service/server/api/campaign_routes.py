@@ -33,6 +33,7 @@ from fabricsearch.service.server.api.proposals import (
     marked_results,
     note_proposal,
     proposals_of,
+    with_its_one_design,
 )
 from fabricsearch.service.server.api.question_routes import QUESTIONS
 from fabricsearch.service.server.api.relay import RELAY
@@ -174,7 +175,8 @@ async def order(call: Call) -> web.Response:
     key = call.request.match_info["key"]
     if not (found := await call.campaigns.lookup_first(call.team, call.id, ALL_STAGES[::-1], key)):
         raise web.HTTPNotFound(text=f"The campaign has no result with the key {key}.")
-    ordering = call.campaigns.order(call.id, msgspec.json.decode(found, type=Result))
+    scored = await with_its_one_design(call, msgspec.json.decode(found, type=Result))
+    ordering = call.campaigns.order(call.id, scored)
     return reply(await while_wanted(call.request, ordering))
 
 

@@ -9,6 +9,7 @@ import hashlib
 import msgspec
 
 from fabricsearch.decision.own import marked_finals
+from fabricsearch.decision.proposed import with_its_design
 from fabricsearch.decision.records import Proposal
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.wall_clock import timestamp
@@ -27,7 +28,7 @@ from fabricsearch.service.server.reuse.own import (
     put_note,
     read_proposals,
 )
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Guard, Span, Store, prefix
 
 
@@ -69,6 +70,17 @@ async def proposals_of(backend: Backend, team: str | None, campaign: str) -> lis
     proposals = await read_proposals(backend.store, campaign)
     await backend.campaigns.campaign(team, campaign)  # It may have been deleted meanwhile.
     return proposals
+
+
+async def with_its_one_design(call: Call, result: Result) -> Result:
+    """As `with_its_design`, from the results that the campaign still has."""
+    others = []
+    if any(p.key == result.key for p in await proposals_of(call.backend, call.team, call.id)):
+        for stage in ALL_STAGES:
+            with contextlib.suppress(Archived):
+                if saved := await call.campaigns.lookup(call.team, call.id, stage, result.key):
+                    others.append(msgspec.json.decode(saved, type=Result))
+    return with_its_design(result, others)
 
 
 async def _while_open(store: Store, campaign: str) -> list[Guard]:

@@ -32,7 +32,7 @@ from fabricsearch.service.server.api.call import Call
 from fabricsearch.service.server.api.offload import Offload
 from fabricsearch.service.server.api.packed import PackedResponse, packed
 from fabricsearch.service.server.api.patience import has_left, while_wanted
-from fabricsearch.service.server.api.proposals import proposals_of
+from fabricsearch.service.server.api.proposals import proposals_of, with_its_one_design
 from fabricsearch.service.server.api.question_routes import answering, question_in
 from fabricsearch.service.server.api.shapes import QuestionQuery, StageQuery, StressQuery
 from fabricsearch.service.server.questions import all_of
@@ -209,7 +209,7 @@ async def _result(call: Call, *stages: Stage) -> Result:
     key = call.request.match_info["key"]
     tried = dict.fromkeys(stages + SCREENS * ("screen" in stages))
     if saved := await call.campaigns.lookup_first(call.team, call.id, tried, key):
-        return msgspec.json.decode(saved, type=Result)
+        return await with_its_one_design(call, msgspec.json.decode(saved, type=Result))
     kind = "result" if stages[1:] else f"{stages[0]} result"
     raise web.HTTPNotFound(text=f"The campaign has no {kind} with the key {key}.")
 
