@@ -67,5 +67,5 @@ A final score's draws have a budget of work, so cheaper runs mostly buy more of 
 
 Both were since taken up, in [the draws](where-the-variance-is.md) and [the long runs](long-runs.md).
 
-- [Two scattered draws can agree](bugs/two-scattered-draws-agree.md) where a third of all draws are 30% slower. That is team 01's 1.16% above. The saved error now shows it, but only some sixteen draws would remove it.
+- [Two scattered draws can agree](bugs/two-scattered-draws-agree.md) where a third of all draws are 30% slower. That is team 01's 1.16% above. Draws that belie the screen now lead to up to sixteen.
 - A BCube of team 09 takes 40 core-seconds. Half is its screen, made again. Most of the rest is spraying all-to-alls to leaves that have no twins, in runs of 3 s, which the counted work leaves out. Lanes could hold transfers in the place of twins.

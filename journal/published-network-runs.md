@@ -76,12 +76,33 @@ The last three rows [decided which protocol a ring is charged](collective-latenc
 
 ## What the misses say
 
-- **The model is mostly too fast:** 26 of 34. With `link_efficiency: 1` a link has no headers, and real ones carry 90 to 96% of their speed. That explains most of the misses of 5 to 14% on large messages. The default stays, since changing it by these runs would be a fit. A user's own test fits it.
+- **The model is mostly too fast:** 26 of 34. With `link_efficiency: 1` a link carries its whole speed, and real NICs reach 90 to 96% of it. That explains most of the misses of 5 to 14% on large messages, but [headers are only a small part](#headers-and-the-all-to-alls-latency) of it. The default stays, since changing it by these runs would be a fit. A user's own test fits it.
 - **Messages of 64 MiB are 15 to 29% too fast,** but for p4de's. All-to-alls are charged none of NCCL's latency, and a real collective does not fill its pipeline at once. Bekman's 96 calls of 436 MB at 800G are probably the same.
 - **An all-reduce on exactly two servers is up to 57% too slow.** AWS's bus bandwidths exceed their NICs' speed, which no ring can. They have since been [given a tree](bugs/all-reduce-over-two-racks-is-too-slow.md), which leaves 32%. The table has the first predictions.
 - **DeepEP 1 on two servers took over twice our time.** Version 2 reaches twice its bandwidth with the same NICs, so that was the software's limit.
 
 None of these runs has a thin or hashed fabric, so they test a NIC's bytes and NCCL's latency, and not collisions. Only ns-3 checks those.
+
+## Headers and the all-to-alls' latency
+
+Both terms can be derived, so we tried them: `python -m experiments.headers_and_latency.compare`.
+
+- **Headers.** NCCL uses the port's active MTU (`src/transport/net_ib/connect.cc`), which we take to be the greatest, 4,096 bytes. InfiniBand adds 26 to each packet: 8 and 12 of headers, as in Linux's `ib_pack.h`, and 6 of checksums. That leaves 99.4%.
+  RoCE adds 82: Ethernet's 14, IPv4's 20, UDP's 8, the same 12, 8 of checksums, and 20 of preamble and gap. That leaves 98.0%.
+- **Latency.** NCCL 2.32.7 gives each peer fewer channels until all fit in one round (`ncclTopoComputeP2pChannels` in `src/graph/paths.cc`). So an all-to-all should wait for one launch and one step between servers, which by the tuner's figures for Simple is 22.4 µs. The trial charges DeepEP the same.
+
+| Headers | Latency | Within 10%, of 34 | Too fast | Median miss | All-to-alls of 64 MiB on 32 and 128 GPUs |
+| --- | --- | --- | --- | --- | --- |
+| None, as kept | None, as kept | 15 | 29 | 10.8% | -14.8, -28.9% |
+| None | 22.4 µs | 15 | 29 | 10.5% | -13.0, -27.7% |
+| InfiniBand's | None | 15 | 29 | 10.4% | -14.3, -28.5% |
+| InfiniBand's | 22.4 µs | 16 | 29 | 10.0% | -12.5, -27.3% |
+| RoCE's | None | 18 | 29 | 9.7% | -13.2, -27.6% |
+| RoCE's | 22.4 µs | 18 | 29 | 9.2% | -11.3, -26.4% |
+
+The first row has 29 too fast, where the first predictions had 26, since the A100s now have their tree.
+We had guessed that these two terms were the main cause. They are not: together they take 0.8 to 1.6 points off the median miss, and no run stops being too fast. The small all-to-alls lack 180 and 550 µs, which is 8 and 25 times that latency.
+The rest must lie in the hosts and the software, for which we found no derivation. Both terms are right as far as they go, but neither is in the product yet. Headers change a default, which stored campaigns must then state, and each term moves the expected values of many tests.
 
 ## Tried and left out
 

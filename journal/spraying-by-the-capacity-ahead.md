@@ -43,7 +43,7 @@ Saved screens of the two benchmark teams that spray:
 | 04 | 568 | 540 | 8, by up to 3.6% | 7, by up to 62% | 9 of 360 moved, none slower. Resilience rose by up to 0.33. |
 
 That some would be slower was not expected. One that was 19% slower has side links between both its leaves and its spines. A leaf had sent five sixths to its partner, whose one uplink now halves that.
-The rest then crosses two links between spines that every leaf shares. No weights that ignore the traffic can know that. Both are [an open bug](bugs/spray-s-weights-ignore-the-traffic.md).
+The rest then crosses two links between spines that every leaf shares. No weights that ignore the traffic can know that. Fine and final scores now [follow the loads](spraying-by-the-loads.md), and in the screen both are [an open bug](bugs/spray-s-weights-ignore-the-traffic.md).
 
 ## How the stages do it
 

@@ -1,8 +1,8 @@
 # The weights of `spray` ignore the traffic
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed in fine and final scores, and open in the screen.
 
-[Spraying by the capacity ahead](../spraying-by-the-capacity-ahead.md) weighs each path as if one pair of leaves had the fabric to itself. That leaves two faults, both only on uneven wirings and in all three stages.
+[Spraying by the capacity ahead](../spraying-by-the-capacity-ahead.md) weighs each path as if one pair of leaves had the fabric to itself. That leaves two faults, both only on uneven wirings. They were in all three stages.
 
 - **A further lost cable can be a gain,** in three tiers that already lack several. That was so in 40 of 1,126 random cases, by up to 17%. The loss happens to steer other leaves' traffic off a full link.
 - **Weights can be worse than none.** A leaf with four cables to each of two spines sends to four leaves, which have four cables to the first spine and one to the second. It splits 4:1 and takes 0.16 s, where an even split takes 0.1 s and overloads no link. Of 568 searched wirings of team 04, 7 became slower, by up to 62%, and none of those was near the fastest.
@@ -10,6 +10,10 @@ Kind: wrong answer. Status: open.
 Switches that weigh their paths by the links' state alone would do about the same, so for them these times may be right. Adaptive routing follows the queues, and would find the even split in the second case.
 `spray` stands for both, and is InfiniBand's default, so we count these as wrong answers. They make an uneven wiring look too slow.
 
-A cure needs weights that follow the loads, found by iteration for each collective and each failure. The screen moves all traffic to one leaf in a single pass, and that was not tried.
+Fix: fine and final scores, by which wirings are picked, now [spray by the loads](../spraying-by-the-loads.md). Both cases above are mended there.
 
-Tests: the last two in `tests/simulate/routing/test_spraying.py` are expected failures.
+Open: the screen keeps the first weights, so it can keep a good uneven wiring from being re-checked. That page has why, and how often we saw it.
+
+Tests: the last two in `tests/simulate/routing/test_spraying.py`, which are expected to fail for the screen, and `tests/simulate/fine/test_balancing.py`.
+
+Cost: none for a screen. A fine or final score of an uneven wiring takes two to six times as long, and that of an even one up to 6% longer.

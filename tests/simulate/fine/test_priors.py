@@ -13,7 +13,6 @@ from fabricsearch.simulate.fine.priors import Prior, Priors, Wanted, blend
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import MOST_DRAWS, Outcome, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
-from tests.open_bugs import open_bug
 from validation.attack.campaigns import TEAMS
 from validation.fine.cases import small_campaign
 
@@ -67,7 +66,6 @@ def test_no_term_leaves_a_large_error_however_dear_its_run():
     assert counts == {0, 1, 2}
 
 
-@open_bug("carried-errors-pass-their-aim")
 def test_the_carried_errors_together_are_within_the_aim():
     site, random = site_of(TREE), Random(0)
     for _ in range(200):
@@ -175,3 +173,24 @@ def test_draws_and_replays_are_added_where_the_first_ones_differ(
     drained = [part for part in made if part.job.placement == "drained"]
     assert len({part.draw for part in drained}) == len(drained) == draws
     assert sum(part.replay > 0 for part in drained) == replays
+
+
+@pytest.mark.parametrize("placement", ["drained", "scattered"])
+def test_two_draws_that_agree_by_chance_against_the_screen_do_not_set_the_step(
+    monkeypatch, placement
+):
+    """One draw in eight is 40% slower than the rest, and the first two both are."""
+    site, draws = site_of(TREE), set()
+    step_s = 1.05 * site.stage.planned(PlacedJob(0), 0)[0].least_s
+
+    def run(_, part):
+        if part.job.placement == placement:
+            draws.add(part.draw)
+        is_slow = part.job.placement == placement and part.draw - min(draws) < 2
+        return Outcome(*[step_s * (1 + 0.4 * is_slow)] * 2, 0.001, work_s=0.02)
+
+    monkeypatch.setattr(Recheck, "run", run)
+    monkeypatch.setattr(Priors, "wanted", lambda _, own: dict.fromkeys(own, Wanted(2, True)))
+    [score] = quick_times(site, {}, [WorkloadScore(step_s, step_s, None, step_s)]).workloads
+    assert len(draws) == MOST_DRAWS
+    assert step_s < getattr(score, f"{placement}_s") <= 1.05 * step_s
