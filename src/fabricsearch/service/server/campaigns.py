@@ -314,7 +314,7 @@ class Campaigns(Readers):
             return budget
 
         once = Once(campaign, team or "", idempotency_key, f"extend to {budget}")
-        return await self._extend(team, once, total)
+        return await self._extend(team, once, total, budget)
 
     async def extend_by(
         self, team: str | None, campaign: str, more: int, idempotency_key: str | None = None
@@ -335,21 +335,25 @@ class Campaigns(Readers):
         return await self._extend(team, once, total)
 
     async def _extend(
-        self, team: str | None, once: Once, total: Callable[[Control, int], int]
+        self,
+        team: str | None,
+        once: Once,
+        total: Callable[[Control, int], int],
+        budget: int | None = None,
     ) -> Status:
+        """`budget` is the total, if that is known before anything is read."""
         campaign = once.campaign
         simulators = (await self.header(team, campaign)).simulators
 
         async def change(control: Control) -> Control | None:
-            spent = (await self.status(team, campaign)).spent
-            asked = total(control, spent)
-            if asked == control.budget and control.state in ("running", "done"):
-                return None
+            if budget == control.budget and control.state in ("running", "done"):
+                return None  # A repeat needs no read of what is spent.
             if control.archived:
                 raise Archived(campaign)
             if versions.is_outdated(simulators):
                 raise Conflict(versions.refusal(campaign, simulators))
-            return extended(campaign, control, asked, spent, timestamp())
+            spent = (await self.status(team, campaign)).spent
+            return extended(campaign, control, total(control, spent), spent, timestamp())
 
         if not await once.is_done(self._store):
             try:
