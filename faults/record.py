@@ -75,7 +75,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
         fields = {field: value for field, value in result.items() if field != "cursor"}
         figures, totals = {field: fields.pop(field, None) for field in _FIGURES}, ""
         if (order := figures["order"]) and not order.get("is_as_priced"):
-            parts = order["installed"][-1] if result["stage"] == "order" else result
+            parts = (order["installed"] or [{}])[-1] if result["stage"] == "order" else result
             stated = [*map(result.get, _FIGURES[:4]), *map(parts.get, _FIGURES[4:6])]
             totals = _checksum([*stated, order | {"layout": ""}, figures["may_cost_more"]])
         is_priced = totals and result["stage"] != "order"

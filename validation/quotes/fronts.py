@@ -120,12 +120,13 @@ def main():
             seed, began_s = arguments.first_seed + number, time.monotonic()
             values = campaign_of(seed, arguments.evaluations)
             (folder := top / str(seed)).mkdir()
-            problems = list(on_a_service(client, values, folder, counts))
+            problems = list(on_a_service(client, values, folder, own := Counter()))
+            counts += own
             if arguments.run_every and not number % arguments.run_every:
                 problems += in_a_folder(values, folder, arguments.workers)
             wrong += bool(problems)
             verdict = "; ".join(problems) or "exact"
-            print(f"seed {seed}, {time.monotonic() - began_s:.0f} s: {verdict}", flush=True)
+            print(f"seed {seed}, {time.monotonic() - began_s:.0f} s: {verdict}", +own, flush=True)
     print(f"{arguments.quotes - wrong} of {arguments.quotes} are exact. In all: {dict(counts)}")
     return int(bool(wrong))
 

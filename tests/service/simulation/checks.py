@@ -216,7 +216,8 @@ async def check_done(world, campaign, exactly):
     for result in log:
         fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
         if result["stage"] == "order":
-            fails = world.physics.has_no_order(result["key"], decode(text, bytes))
+            due = world.physics.result(result["key"], "order", None, decode(text, bytes))
+            fails = due.outcome == "failed"
         require(result["outcome"] == ("failed" if fails else "scored"), "genuine")
     left_out = [world.physics.key_of(each.design) for each in status.search.left_out]
     require(all(world.physics.kind_of(key) in FATAL for key in left_out), "genuine")

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log import layout
@@ -19,6 +20,7 @@ from fabricsearch.service.log.writes import Ratchet, landed
 from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.partition.machine import Partition
 from fabricsearch.service.server.partition.shell import PartitionShell
+from fabricsearch.service.server.reader.payable import Shown
 from fabricsearch.service.server.reader.tally import StageTally
 from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.service.worker.machine import Worker
@@ -157,6 +159,8 @@ def skip_an_earlier_result(patch):
 def list_a_member_twice(patch):
     after = StageTally.members_after
     patch.setattr(StageTally, "members_after", lambda self, position: after(self, position - 1))
+    parts = Shown.parts
+    patch.setattr(Shown, "parts", lambda *each: parts(*each[:-1], max(0, each[-1] - 1)))
 
 
 def forget_the_idempotency_key(patch):
@@ -224,12 +228,29 @@ def test_skipping_lost_repricings_breaks_the_promise_of_reuse(monkeypatch):
     assert [error.promise for error in raised.value.exceptions] == ["reuses"]
 
 
-def test_listing_a_member_twice_breaks_the_promise_of_exact_fronts(monkeypatch):
-    """Few seeds ask for changes from a member's very position, so this asks from each one."""
+@pytest.mark.parametrize("has_dear_orders", [False, True])
+def test_listing_a_member_twice_breaks_the_promise_of_exact_fronts(has_dear_orders, monkeypatch):
+    """Few seeds ask for changes from a member's very position, so this asks from each one.
+
+    A dear order makes earlier answers whole, so a member is added after the last of those.
+    """
 
     @simulated()
     async def follow_the_front(world):
+        def result(key, stage, *about, usual=world.physics.result):
+            own = usual(key, stage, *about)
+            if isinstance(own.design, CableList):
+                return replace(own, cost=1)
+            if stage != "order" or has_dear_orders:
+                return own
+            return replace(own, cost=own.order.floor, order=replace(own.order, is_as_priced=True))
+
+        world.physics.result = result
         campaign = await put_away(world, 40)
+        orders = [r["order"] for r in world.store.results[campaign] if r["stage"] == "order"]
+        assert all(order["is_as_priced"] for order in orders) != has_dear_orders
+        if has_dear_orders:
+            await world.call(lambda api: api.evaluate(None, campaign, CableList(csv="a"), "screen"))
         for upto in sorted({result["position"] for result in world.store.results[campaign]}):
             held = await world.call(
                 lambda api, upto=upto: api.front(
