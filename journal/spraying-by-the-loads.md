@@ -24,7 +24,7 @@ The best time is not known, so the aim is a *gap* below the best so far, and the
 | Times that to the power 7/8 | 35 to 0.1% | | 0.34, 4.1% |
 
 A wide first gap matters more than the step. With 12 sweeps and a gap from 35 to 1%, the kept step has 1.2 and 11%, and with 24 it has 0.3 and 5.1%.
-A round gets 16 to 256 sweeps, by its size, so **the largest fabrics keep about a tenth of the excess.** The best sweep is kept, and the usual split counts as the first.
+A round gets 16 to 256 sweeps, by its size, so by these figures **the largest fabrics may keep up to a tenth of the excess.** No programme was solved at that size. The best sweep is kept, and the usual split counts as the first.
 
 `python -m validation.fine.best_split --cases 600` holds the result against HiGHS. Half of those fabrics have a switch down.
 
@@ -33,6 +33,8 @@ A round gets 16 to 256 sweeps, by its size, so **the largest fabrics keep about 
 | Two tiers with uneven trunks | 13.0, 113% | 0.000, 0.05% |
 | Three tiers that lack up to ten cables | 8.8, 56% | 0.009, 0.21% |
 | Rings of leaves with chords | 20.6, 111% | 0.10, 0.93% |
+
+Longer paths converge more slowly. Eight uneven tori of up to 64 leaves went from up to 140% over to at most 1.9%, and eight rings of 40 or 80 leaves from 5.5 to 0.2%.
 
 ## Whose loads
 
@@ -52,3 +54,39 @@ Different collectives and different tenants are still balanced apart, although t
 
 A replay sorts flows by the links that they meet under the usual weights, and then scales each link's to the transfer's true load there. So loads are exact, but which of a transfer's flows left a link is not known.
 The flow-by-flow twin does the same, and takes those loads from the product. They are checked against the programme, and for bytes that are lost or gained at a switch.
+
+## The step decides
+
+Better times alone and at once still do not make a better step. On three of 177 wirings of team 02 it grew by 1.2 to 2.9%. In one, each stage's all-reduce stayed at its NICs' time, and all at once went from 6.95 to 6.02 ms.
+But each stage now filled some of its links, where it had spread evenly. We take the loss to come from the moments when only a few stages meet.
+Adaptive routing could keep to either split, so a run paces its step under both and keeps the quicker. After that none of 380 wirings was over 0.2% slower. What is left comes from draws, as dearer runs get fewer.
+
+## What it changes, and what it costs
+
+These are fine scores of frozen wirings at 16,384 GPUs, with and without it in one process on a busy machine. A sample is of a search's saved proposals. An uneven wiring is one that needed a sweep.
+
+| Wirings | Over 0.5% faster | Most | Most, within 10% of the fastest | Resilience rose by up to | Uneven | Their processor time, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Team 02, 40 of its front | 3 | 1.8% | 0.5% | 0 | 19 | 0.18 to 0.56 |
+| Team 02, a sample of 150 | 18 | 18% | 0.8% | 0.07 | 68 | 0.18 to 1.00 |
+| Team 04, 40 of its front | 5 | 9.8% | 0.3% | 0.09 | 30 | 0.33 to 0.89 |
+| Team 04, a sample of 150 | 19 | 9.4% | 2.7% | 0.12 | 82 | 0.32 to 0.94 |
+
+The dearest took 5.9 s. The others spend 3 to 7 ms on finding that they need no sweep, which is 1 to 3% of their time. Hashed traffic and the screen pay nothing.
+Final scores of 12 front wirings of team 02 went from 2.0 to 5.1 s for the seven uneven ones, and from 1.7 to 1.8 s for the rest.
+
+A sweep takes about 20 ns a link. It lists and weighs its links afresh each time, which spares memory and is the first thing to speed up.
+
+## The screen and the race
+
+The screen was left as it is. It is fast because its loads are linear in the traffic: jobs share routed loads by adding them, a failure takes some traffic off and puts it back, and a part of the loads bounds the whole. Weights that follow the loads break all three.
+About half of the sampled wirings would also need sweeps, at 0.6 to 0.8 s where a screen takes 0.02 to 0.04. Bounds still bound the screen, so they are as sound as before.
+
+So a screen can now be well above its fine score, which is the side that hides a wiring. We looked for harm in two ways.
+
+- In the two samples, 17 wirings gained over 2%. Each was still matched by another wiring of its sample or front. Within 10% of the fastest, the screen was at most 0.8 and 3.3% too slow, where it had been 0.3 and 0.7%. A question's band widens to the largest such gap that its re-checks have seen.
+- We ran `benchmarks/search/campaigns/512-experts.yaml` for 1,000 evaluations, and then gave all 1,000 wirings a fine score. 185 gained over 0.5% and 40 over 5%, up to 19%. The fine front had 132 members, of which 28 had gained.
+  The race had re-checked 424 wirings, with 26 of those 28, and they matched the whole front.
+
+So the race's regression and probes found the wirings that gain, in a run that re-checked a large share of all. A long run re-checks a far smaller share, and was not measured.
+Nor does the search breed towards wirings that only adaptive routing makes good, since it goes by screens. That stays [open](bugs/spray-s-weights-ignore-the-traffic.md).

@@ -77,4 +77,7 @@ Fewer micro-batches are about 0.04 too slow, and leaving the flows out is up to 
 ## What is left
 
 - Team 03's slow wirings are about 1% too fast in this stage. A final's checks add 1 to 2% to their drained jobs, from links that pacing loads to 90 to 99%. Following flows over those took 0.08 to 0.6 s.
+  We later gave that replay more work, on 12 front wirings that are over 10% slower than the fastest. As it is, their fine scores are 0.72% too fast on average, and 0.94% off in root mean square.
+  With 30 times the work that is 0.64 and 0.85%, at no cost. With 300 times it is 0.18 and 0.70%, and a score takes 1.2 s in place of 0.65. So that is the cause.
+  It was not kept: the final scores' own errors are 0.45 to 1.2% there, and what it costs on wide expert groups was not measured.
 - Near the fastest, saved errors are three to ten times the noise, as they also cover short cuts that final scores share.

@@ -16,4 +16,4 @@ Open: the screen keeps the first weights, so it can keep a good uneven wiring fr
 
 Tests: the last two in `tests/simulate/routing/test_spraying.py`, which are expected to fail for the screen, and `tests/simulate/fine/test_balancing.py`.
 
-Cost: none for a screen. A fine or final score of an uneven wiring takes two to six times as long, and that of an even one up to 6% longer.
+Cost: none for a screen. A fine score of an uneven wiring takes three to six times as long, and a final one 2.5 times. An even wiring pays 3 to 7 ms in a fine score, and 0.08 s in a final one.
