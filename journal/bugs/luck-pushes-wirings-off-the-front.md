@@ -1,6 +1,6 @@
 # Luck in fine scores pushes good wirings off the front
 
-Kind: a wrong answer. Status: one cause is fixed, and some luck remains.
+Kind: a wrong answer. Status: open, with one cause fixed.
 
 Found by [the project's own replays](../race-ending.md): `256-hashed` lacked 1.9% of its front, and up to 5%, because a lucky wiring dominated a better one.
 
@@ -31,4 +31,5 @@ Test: `tests/simulate/fine/test_luck.py`. Its wiring had 0.69% of luck, against 
 
 Cost: up to twice the time of a fine score, for jobs on 17 to 64 busy servers. None of the ten teams has one, and nor has `examples/16k.yaml`.
 
-Open: the packed run's seeds and the limit of 16 draws leave enough luck to cost that front 0.6 to 2.3%. A front of large hashed jobs has its own luck, which this does not touch.
+Open: enough luck is left to cost that front 0.6 to 2.3%. The worst that we saw is 2.4% of a step, on a starved wiring that takes over twice the fastest step. Its test is expected to fail. Left to try: more than 16 draws.
+A front of large hashed jobs has its own luck, which this does not touch.
