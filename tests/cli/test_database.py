@@ -365,6 +365,7 @@ def test_the_chart_s_commands_run(command, database, programs, tmp_path):
     with client_of(folder) as admin:
         assert admin.submit(small(20)).wait().state == "done"
     trust = ssl.create_default_context(cafile=folder / "ca.pem")
+    assert server["readinessProbe"]["httpGet"]["path"] == "/healthz", "a full store gets requests"
     for probe in "livenessProbe", "readinessProbe":
         httpx.get(
             f"https://127.0.0.1:{port}{server[probe]['httpGet']['path']}", verify=trust

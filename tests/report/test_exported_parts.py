@@ -54,7 +54,15 @@ def test_netbox_has_the_medium_that_the_quote_states(medium, expected, max_m):
 
 @pytest.mark.parametrize(
     ("name", "watts", "expected"),
-    [("AOC", 5, "aoc"), ("DAC", 0, "dac-passive"), ("AEC", 9, "dac-active"), ("optic", 9, "")],
+    [
+        ("AOC", 5, "aoc"),
+        ("DAC", 0, "dac-passive"),
+        ("AEC", 9, "dac-active"),
+        ("optic", 9, ""),
+        ("AEC", 0, "dac-active"),
+        ("passive DAC", 0.2, "dac-passive"),
+        ("active copper", 0, "dac-active"),
+    ],
 )
 def test_netbox_has_the_kind_of_cable_that_its_name_states(name, watts, expected):
     cable = {"max_m": 100, "price": 100, "watts": watts}

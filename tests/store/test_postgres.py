@@ -196,6 +196,60 @@ async def test_a_standby_that_lags_does_not_vouch_for_an_old_disk(cluster, caplo
         await assert_no_answer(store)
 
 
+async def test_nor_does_it_while_the_standby_that_has_the_commits_replays_nothing(cluster, caplog):
+    database = cluster()
+    database.detach(1)
+    async with database.store() as store:
+        await patiently(store.commit, put(b"first"))
+        database.await_replay()
+        database.sql("SELECT pg_wal_replay_pause()", 2)
+        await to_thread(database.copy_disk, 0)
+        for number in range(2):  # A standby that is a segment ahead cannot connect.
+            database.sql("SELECT pg_switch_wal()")
+            await patiently(store.commit, put(b"saved-%d" % number))
+    await to_thread(database.roll_back, 0)
+    database.attach(1)
+    async with database.store() as store:
+        await assert_refused_for(store, database.ports[2], caplog)
+
+
+async def test_nor_does_it_if_the_disk_is_from_just_after_a_promotion(cluster, caplog):
+    database = cluster()
+    database.kill(0)
+    await to_thread(database.fail_over)
+    primary, (witness,) = database.primary, {1, 2} - {database.primary}
+    await to_thread(database.copy_disk, primary)
+    async with database.store() as store:
+        await patiently(store.commit, put(b"saved"))
+    database.await_replay()
+    database.detach(witness)
+    await to_thread(database.roll_back, primary)
+    await to_thread(database.rebuild, 0)
+    async with database.store() as store:
+        await assert_refused_for(store, database.ports[witness], caplog)
+
+
+async def assert_refused_for(store, port, caplog):
+    while f"lacks commits that 127.0.0.1:{port} has" not in caplog.text:
+        await assert_no_answer(store)
+    await assert_no_answer(store)
+
+
+async def test_tables_whose_entries_are_not_restored_yet_are_neither_served_nor_copied(cluster):
+    """`pg_restore` fills the small tables first, and `entries` in one late transaction."""
+    database = cluster(standbys=1)
+    async with database.store() as store:
+        await patiently(store.commit, put(b"saved"))
+    async with whole.primary(Database.at(database.url, "standby")) as session:
+        database.sql("TRUNCATE fabricsearch.entries", database="fabric")
+        with pytest.raises(Unavailable, match="restored"):
+            async with whole.snapshot(session) as copy:
+                [each async for each in copy.entries]
+    async with database.store() as store:
+        for _ in range(3):
+            await assert_no_answer(store)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/what-counts-as-a-standby.md")
 async def test_nor_does_it_while_the_standby_that_has_the_commits_is_down(cluster):
     database = cluster()

@@ -74,8 +74,9 @@ spec:
             httpGet: {scheme: HTTPS, port: https, path: /openapi.json}
             initialDelaySeconds: 30
             timeoutSeconds: 10
+          # A database that takes no commits still answers reads, and a full one takes deletions.
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: https, path: /readyz}
+            httpGet: {scheme: HTTPS, port: https, path: /healthz}
             periodSeconds: 5
             timeoutSeconds: 5
           resources: {{ toJson .Values.servers.resources }}

@@ -39,6 +39,7 @@ _CABLE_WORDS = {
         "smf": r"smf|single[\W_]?mode|os[12](?![0-9])",
     }.items()
 }
+_ACTIVE = re.compile(r"(?<![a-z])(?:active|acc|aec)(?![a-z])", re.IGNORECASE)
 _GRADE = re.compile(r"(?<![a-z])(om[1-5]|os[12])(?![a-z0-9])", re.IGNORECASE)
 _LONGEST_NAME, _LONGEST_TAG, _LONGEST_MODEL = 64, 50, 100
 _LONGEST_HEADER = 1000
@@ -188,7 +189,8 @@ def _cable_type(name: str, part: Cable | Module) -> str:
     if "aoc" in stated:
         return "aoc"
     if stated == {"dac"}:
-        return "dac-active" if part.watts else "dac-passive"
+        is_active = _ACTIVE.search(name) or (part.watts and "passive" not in name.lower())
+        return "dac-active" if is_active else "dac-passive"
     if stated not in ({"mmf"}, {"smf"}):
         return ""
     grades = {grade.lower() for grade in _GRADE.findall(name)}

@@ -17,10 +17,15 @@ _ERAS = f"SELECT {_COLUMNS} FROM eras, head ORDER BY number"
 _IS_PRESENT = "(SELECT run = this_run() FROM eras ORDER BY number DESC LIMIT 1)"
 _ERAS_IF_PRESENT = f"SELECT {_COLUMNS}, {_IS_PRESENT} FROM eras, {HEAD} ORDER BY number"
 _TIMELINE = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+_FLUSHED = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint"
+_RECEIVED = "SELECT coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint"
+_IS_LOADED = "SELECT FROM head WHERE used_bytes = 0 OR EXISTS (SELECT FROM entries)"
 # An era is entered even on a primary that is read-only, as no read is answered outside one.
 _ENTER = "BEGIN READ WRITE; SET LOCAL synchronous_commit = off; SELECT enter_era(); COMMIT"
 WITNESS_S = 5.0
 """How long another host may take to accept a connection, and again to answer."""
+_AFTER_A_PROMOTION_S = 1.0
+"""Then the replaced primary is likely to be silent, and every server waits for it."""
 
 
 class Era(NamedTuple):
@@ -51,28 +56,47 @@ async def check_the_disk(session: Session, others: list[dict[str, str]], name: s
     """
     if await _is_in_its_era(session):
         return
+    await check_is_loaded(session)
     [(timeline,)], eras = await session.rows(_TIMELINE), await eras_in(session)
-    if eras and "" < eras[-1].timeline < timeline:
-        return  # It was promoted, and need not wait for the primary that it replaces.
-    seen = await asyncio.gather(*(_last_era_at(session, host, name) for host in others))
+    is_promoted = bool(eras and "" < eras[-1].timeline < timeline)
+    limit_s = _AFTER_A_PROMOTION_S if is_promoted else 2 * WITNESS_S
+    seen = await asyncio.gather(*(_seen_at(session, host, name, limit_s) for host in others))
     ends = {era.name: era.last_revision for era in await eras_in(session)}
-    for host, era in zip(others, seen, strict=True):
-        if era and era.timeline >= timeline and era.last_revision > ends.get(era.name, 0):
+    [(flushed,)] = await session.rows(_FLUSHED)
+    for host, (era, received) in zip(others, seen, strict=True):
+        is_ahead = era and (era.last_revision > ends.get(era.name, 0) or received > flushed)
+        if era and is_ahead and era.timeline >= timeline:
             raise went_back(name_of(host))
+
+
+async def check_is_loaded(session: Session) -> None:
+    """Raise Unavailable if the head counts entries that are not there.
+
+    `pg_restore` fills each table in a transaction of its own, and `entries` takes longest.
+    """
+    if not await session.rows(_IS_LOADED):
+        raise Unavailable(
+            "its tables are only partly restored: wait for pg_restore, or run that again"
+        )
 
 
 async def _is_in_its_era(session: Session) -> bool:
     return bool(await session.rows(f"SELECT WHERE {_IS_PRESENT}"))
 
 
-async def _last_era_at(asking: Session, host: dict[str, str], name: str) -> Era | None:
-    with contextlib.suppress(Unavailable):
-        witness = await Session.open(asking.database, host, name, Standbys())
+async def _seen_at(
+    asking: Session, host: dict[str, str], name: str, limit_s: float
+) -> tuple[Era | None, int]:
+    """Ask a host for the last era that it has replayed, and for how much log it has received."""
+    with contextlib.suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(limit_s):
+            witness = await Session.open(asking.database, host, name, Standbys())
         async with contextlib.aclosing(witness):
-            with witness.within(WITNESS_S):
+            with witness.within(min(limit_s, WITNESS_S)):
                 await witness.prepare()
-                return next(reversed(await eras_in(witness)), None)
-    return None
+                era = next(reversed(await eras_in(witness)), None)
+                return era, (await witness.rows(_RECEIVED))[0][0]
+    return None, 0
 
 
 class History:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.store.base import Entry, Unavailable
 from fabricsearch.store.postgres.database import Database
-from fabricsearch.store.postgres.eras import Era, eras_in
+from fabricsearch.store.postgres.eras import Era, check_is_loaded, eras_in
 from fabricsearch.store.postgres.finder import LONGEST_S, Finder
 from fabricsearch.store.postgres.session import Session, explained
 
@@ -142,6 +142,7 @@ async def snapshot(session: Session) -> AsyncIterator[Copy]:
     with explained():
         async with connection.transaction(), connection.cursor() as cursor:
             await cursor.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            await check_is_loaded(session)
             [(revision,)] = await session.rows("SELECT revision FROM head")
             eras = await eras_in(session)
             async with cursor.copy(f"COPY ({query}) TO STDOUT BINARY") as copy:
