@@ -96,6 +96,7 @@ class Sprayed:
         """The programme has a flow for each target on each link that leads nearer to it."""
         highs, on_link = Highs(), defaultdict(list)
         highs.silent()
+        highs.setOptionValue("threads", 1)  # A process has one scheduler, and pricing needs this.
         time = highs.addVariable()
         for target in {target for _, target in self.sent}:
             away, surplus = self._distance[target], defaultdict(list)
