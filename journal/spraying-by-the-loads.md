@@ -75,6 +75,9 @@ These are fine scores of frozen wirings at 16,384 GPUs, with and without it in o
 The dearest took 5.9 s. The others spend 3 to 7 ms on finding that they need no sweep, which is 1 to 3% of their time. Hashed traffic and the screen pay nothing.
 Final scores of 12 front wirings of team 02 went from 2.0 to 5.1 s for the seven uneven ones, and from 1.7 to 1.8 s for the rest.
 
+At 131,072 GPUs, on four textbook builds of team 04 with a spine down, a packed run spent 0.3 to 0.4 s on it and a scattered one 4 to 12 s, in at most 0.7 GB for the whole process.
+A dearer wiring could pass the minute after which an evaluator counts as hung, so long balancing shows its progress between sweeps.
+
 A sweep takes about 20 ns a link. It lists and weighs its links afresh each time, which spares memory and is the first thing to speed up.
 
 ## The screen and the race

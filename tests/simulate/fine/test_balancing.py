@@ -7,9 +7,11 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.routes import balancing
 from fabricsearch.simulate.fine.routes.balancing import Demand, balance
 from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.evenness import is_even
+from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.paths import shortest_paths
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.routes.tally import sprayed_loads
@@ -112,6 +114,17 @@ def test_each_adapted_transfer_of_a_job_still_takes_its_bytes_from_leaf_to_leaf(
                 loads = np.bincount(resource[at], messages[at], len(case.fabric.bytes_per_s))
                 moved.append(surplus(case.fabric.paths, loads[of_link]))
             assert moved[0] == pytest.approx(moved[1], abs=1e-6)
+
+
+def test_long_balancing_shows_that_it_is_getting_on_and_has_the_same_bits(monkeypatch):
+    """An evaluator that shows no progress for a minute counts as hung."""
+    case, marks = random_case(1087)[1], []
+    usual = RoutedJob(case.fabric, Transfers(case.job), lambda: marks.append(None)).adapted
+    assert not marks
+    monkeypatch.setattr(balancing, "_TAKEN_AT_ONCE", 0)
+    marked = RoutedJob(case.fabric, Transfers(case.job), lambda: marks.append(None)).adapted
+    assert len(marks) >= 16
+    np.testing.assert_equal(marked, usual)
 
 
 def test_a_run_keeps_the_usual_split_if_its_step_is_then_shorter(monkeypatch):

@@ -46,6 +46,7 @@ def adapt(
     alike: Indices,
     rounds: Sequence[range],
     bundles_of: Callable[[range], Bundles],
+    getting_on: Callable[[], None],
 ) -> Adapted:
     """The `usual` loads are on the numbers that `alike` gives the resources."""
     sprayed, taken = dict[int, tuple[Indices, Floats]](), 0
@@ -58,7 +59,7 @@ def adapt(
         seconds_per_byte[fabric.first_own - 1] = 0
         sent = bundles_of(transfers), usual.message_bytes[transfers]
         demand = Demand(*sent, fabric.resource_of_link, seconds_per_byte, number, own_s)
-        found = balance(fabric.paths, demand)
+        found = balance(fabric.paths, demand, getting_on)
         taken += found.taken
         for stage, transfer in enumerate(transfers):
             if found.messages:

@@ -9,6 +9,7 @@ one. journal/spraying-by-the-loads.md has the trials.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +31,8 @@ _CLOSE, _EXACT = 0.002, 1e-8
 """It stops so near lower bounds: within the second only if it can afford the most sweeps."""
 _SWEEPS_A_BOUND, _BUSIEST = 16, 0.001
 """Bounds are found after so many sweeps, from the limits within this share of a set's busiest."""
+_TAKEN_AT_ONCE = 20_000_000
+"""Sweeps that take more links in all are made a few at a time, with news in between."""
 _SHUT, _LEAST_EASE, _MOST_STEP = 1e-12, 1e-15, 4.0
 
 
@@ -85,8 +88,28 @@ class _Sweeper(NamedTuple):
     """Both are by link, and hold nothing between sweeps."""
 
 
-def balance(paths: Paths, demand: Demand) -> Balance:
-    """No traffic is moved to get below the time that the GPUs' own resources need."""
+class _State(NamedTuple):
+    """What lasts from sweep to sweep."""
+
+    narrowing: float
+    close: float
+    own_s: Floats
+    floor_s: Floats
+    least_s: Floats
+    """Those three are by set: its GPUs' time, a lower bound, and its best time so far."""
+    busy_s: Floats
+    ease: Floats
+    step: Floats
+    """Those three are by limit."""
+    best: Floats
+    """The messages of the best sweep."""
+
+
+def balance(paths: Paths, demand: Demand, getting_on: Callable[[], None] = lambda: None) -> Balance:
+    """No traffic is moved to get below the time that the GPUs' own resources need.
+
+    Long work calls `getting_on` often.
+    """
     room, ease, bundles = no_easing(paths), np.ones(len(paths.links.head)), demand.bundles
     links, loads, taken = [], [], 0
     for stage in range(len(demand.message_bytes)):
@@ -99,9 +122,31 @@ def balance(paths: Paths, demand: Demand) -> Balance:
     limits, uses = _limits(demand, best), best._replace(usage=best.usage.copy())
     scratch = np.ones(len(uses.usage)), room, ease, np.zeros(len(ease))
     sweeper = _Sweeper(paths, bundles, demand.message_bytes, limits, uses, *scratch)
-    floor_s = np.append(demand.own_s.max(axis=1), _together(demand.own_s).max())
-    has_gained, later = _balance(sweeper, floor_s, taken, best.usage)
+    own_s = np.append(demand.own_s.max(axis=1), _together(demand.own_s).max())
+    has_gained, later = _improve(sweeper, own_s, taken, best.usage, getting_on)
     return Balance(best if has_gained else None, taken + later)
+
+
+def _improve(
+    sweeper: _Sweeper, own_s: Floats, each: int, best: Floats, getting_on: Callable[[], None]
+) -> tuple[bool, int]:
+    """Write the `best` sweep's messages. Returns whether that gained, and the links taken.
+
+    A whole sweep takes so many.
+    """
+    (sweeps, narrowing), (busy_s, least_s, usual) = _schedule(each), _start(sweeper, own_s)
+    close, (ease, step) = _EXACT if sweeps == _MOST_SWEEPS else _CLOSE, np.ones((2, len(busy_s)))
+    state = _State(narrowing, close, own_s, own_s.copy(), least_s, busy_s, ease, step, best)
+    gap, lowest, taken, at_once = _FIRST_GAP, usual, 0, 1 + _TAKEN_AT_ONCE // (1 + each)
+    for start in range(0, sweeps, at_once):
+        if at_once < sweeps:
+            getting_on()
+        stop = min(sweeps, start + at_once)
+        gap, lowest, more = _balance(sweeper, state, start, stop, gap, lowest)
+        taken += more
+        if not gap:
+            break
+    return lowest * (1 + _EXACT) < usual, taken
 
 
 def _together(own_s: Floats) -> Floats:
@@ -125,36 +170,45 @@ def _limits(demand: Demand, uses: Uses) -> _Limits:
 
 
 @kernel
-def _balance(sweeper: _Sweeper, floor_s: Floats, each: int, best: Floats) -> tuple[bool, int]:
-    """Write the `best` sweep's messages. Returns whether that gained, and the links taken.
-
-    A whole sweep takes so many.
-    """
-    first, (sweeps, narrowing) = sweeper.limits.first, _schedule(each)
-    ease, step, busy_s = np.ones(first[-1]), np.ones(first[-1]), _busy_s(sweeper)
-    close, own_s = _EXACT if sweeps == _MOST_SWEEPS else _CLOSE, floor_s.copy()
-    least_s, gap, taken = _times_s(first, busy_s, own_s), _FIRST_GAP, 0
-    usual = lowest = _merit(least_s)
-    for sweep in range(sweeps):
-        if sweep % _SWEEPS_A_BOUND == 0:
-            taken += _raise_floors(sweeper, busy_s, min(_BUSIEST, gap / 2), floor_s)
-        if lowest <= _merit(floor_s) * (1 + close):
-            break
-        for one in range(len(floor_s)):
-            own = slice(first[one], first[one + 1])
-            _steer(max(floor_s[one], least_s[one] * (1 - gap)), busy_s[own], ease[own], step[own])
-        taken += _sweep(sweeper, ease)
-        busy_s, gap = _busy_s(sweeper), gap * narrowing
-        times_s = _times_s(first, busy_s, own_s)
-        least_s = np.minimum(least_s, times_s)
-        if _merit(times_s) < lowest:
-            lowest = _merit(times_s)
-            for use in range(len(best)):
-                best[use] = sweeper.uses.usage[use]
-    return lowest * (1 + _EXACT) < usual, taken
+def _start(sweeper: _Sweeper, own_s: Floats) -> tuple[Floats, Floats, float]:
+    """The usual split's busy times, its sets' times, and its merit."""
+    busy_s = _busy_s(sweeper)
+    times_s = _times_s(sweeper.limits.first, busy_s, own_s)
+    return busy_s, times_s, _merit(times_s)
 
 
 @kernel
+def _balance(
+    sweeper: _Sweeper, state: _State, start: int, stop: int, gap: float, lowest: float
+) -> tuple[float, float, int]:
+    """Make some sweeps. Returns the next gap or 0 at the end, the best merit, and links taken."""
+    narrowing, close, own_s, floor_s, least_s, busy_s, ease, step, best = state
+    first, taken = sweeper.limits.first, 0
+    for sweep in range(start, stop):
+        if sweep % _SWEEPS_A_BOUND == 0:
+            taken += _raise_floors(sweeper, busy_s, min(_BUSIEST, gap / 2), floor_s)
+        if lowest <= _merit(floor_s) * (1 + close):
+            return 0.0, lowest, taken
+        for one in range(len(floor_s)):
+            own = slice(first[one], first[one + 1])
+            _steer(max(floor_s[one], least_s[one] * (1 - gap)), busy_s[own], ease[own], step[own])
+        taken, gap = taken + _sweep(sweeper, ease), gap * narrowing
+        _copy(_busy_s(sweeper), busy_s)
+        times_s = _times_s(first, busy_s, own_s)
+        _copy(np.minimum(least_s, times_s), least_s)
+        if _merit(times_s) < lowest:
+            lowest = _merit(times_s)
+            _copy(sweeper.uses.usage, best)
+    return gap, lowest, taken
+
+
+@kernel
+def _copy(values: Floats, out: Floats) -> None:
+    """A slice's assignment takes seconds to compile."""
+    for place in range(len(out)):
+        out[place] = values[place]
+
+
 def _schedule(taken: int) -> tuple[int, float]:
     """How many sweeps of so many links to make, and the factor by which each narrows the gap."""
     sweeps = _FEWEST_SWEEPS
