@@ -142,7 +142,7 @@ def fronts(history, c):
         )
         for promise in (
             "exact_fronts",
-            *["following"] * bool(after or line["coded"]),
+            *["following"] * bool(line.get("after") or line["coded"]),
             *["positions"] * ("upto" in line),
             *["archives"] * (c.done_at("archive") < line["t0"]),
         ):
