@@ -35,6 +35,8 @@ def campaign_of(seed, evaluations):
     for kind in ("switches", "modules") if rng.random() < 0.3 else ():
         for part in values["hardware"][kind]:
             part["failures_per_year"] = rng.choice([0.005, 0.05])
+    if any("protocol" in switch for switch in values["hardware"]["switches"]):
+        values["routing"] = rng.choice(["ecmp", "spray"])
     return json.loads(json.dumps(values | {"search": {"evaluations": evaluations, "seed": seed}}))
 
 

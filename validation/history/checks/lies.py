@@ -290,7 +290,7 @@ LIES = [
     (
         "following",
         "`after` lacks a member",
-        lambda r: front(r, lambda x: x.get("after"))["got"]["members"].pop(),
+        lambda r: front(r, lambda x: x["got"]["after"])["got"]["members"].pop(),
     ),
     ("positions", "a future position is accepted", lambda r: front(r).update(upto=FUTURE)),
     (
