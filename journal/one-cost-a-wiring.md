@@ -60,7 +60,7 @@ Whole runs, in the evaluators' core-seconds. Each is a single run, and the later
 | Shuffles, 300 | 20, 1.8, 28 | 151, 19, 41 |
 | Plain, 300 | 11, 0.2, 14 | 11, 0.1, 12 |
 
-So a quote with modules takes 50 to 90% longer at these small budgets, and a plain one no longer. A budget of 100,000 was not run. It re-checks a far smaller share of its wirings.
+So those two take 50 to 90% longer at these small budgets, and a plain quote no longer. Random quotes that mix every feature are worse: their orders take 0.1 to 1.8 s each, which is up to three times all their other scores together. A budget of 100,000 was not run. It re-checks a far smaller share of its wirings.
 A new quote, a future and a capped copy order all their re-checked floors again. `audit`, and so `archive`, recounts each order, now on every core.
 Summaries keep every order, so an archived campaign with modules leaves about 4 kB for each.
 

@@ -82,6 +82,18 @@ def test_evaluate_gives_the_order_s_cost_by_key_and_by_file(campaign, served, co
     assert text.money(orders[dearest.key].cost) in command("explain", campaign.id, file).out
 
 
+def test_evaluate_gives_it_for_another_campaign_s_key_too(service, campaign, served, command):
+    again = shuffled(220_001) | {"search": {"evaluations": 1}}
+    (quote := service.client.submit(again, reuse=campaign.id)).wait()
+    orders = {each.key: each.cost for each in quote.orders() if each.order}
+    fine = (
+        each for each in quote.results("fine") if each.key in orders and each.source == "reused"
+    )
+    dearest = max(fine, key=lambda each: orders[each.key] / each.cost)
+    shown = command("evaluate", quote.id, f"{campaign.id}/{dearest.key}", "--json").json
+    assert shown["cost"] == orders[dearest.key] > dearest.cost
+
+
 def test_a_verdict_says_that_a_proposal_cannot_be_bought_and_favours_no_such_wiring(
     campaign, served, command, tmp_path
 ):

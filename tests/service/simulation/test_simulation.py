@@ -93,7 +93,10 @@ def test_a_seed_replays_exactly_under_any_hash_seed():
 
 def acknowledge_before_the_commit(patch):
     async def commit(self, transaction):
-        self._machine.committed(self._context.store._store._store._store.revision + 1)
+        store = self._context.store
+        while not isinstance(store, MemoryStore):
+            store = store._store
+        self._machine.committed(store.revision + 1)
         self._flush()
         await self._context.store.commit(transaction)
         return True

@@ -223,16 +223,17 @@ def export(
 
 
 def _open_ordered(argument: str, campaign: "Campaign", source: "Source | None") -> Opened:
-    """A name or a file may be of a wiring that is ordered there, as a key may."""
+    """A name, a file or another campaign's key may be of a wiring that is ordered there."""
     opened = open_priced(argument, campaign, source)
-    if opened.holder or not (source and source.has_results()):
+    is_known = opened.saved and (opened.holder is source or not opened.saved.may_cost_more)
+    if is_known or not (source and source.has_results()):
         return opened
     from fabricsearch.fabric.assemble import compact_of_design
     from fabricsearch.fabric.canonical import canonical_wiring
 
     own = campaign.for_offer(opened.design.offer)
     key = canonical_wiring(compact_of_design(opened.design, own), own.offer_named()).key
-    return opened._replace(saved=source.saved_order(key))
+    return opened._replace(saved=source.saved_order(key) or opened.saved)
 
 
 def _study(
