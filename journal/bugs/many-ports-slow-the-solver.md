@@ -1,6 +1,6 @@
 # With many ports a GPU, a quote that is not plain is slow to price
 
-Kind: slow. Status: open. It costs only time, unless one wiring passes its limit and is taken for a hang.
+Kind: slow. Status: fixed for prices with no modules and no thresholds, and otherwise open. It costs only time, unless one wiring passes its limit and is taken for a hang.
 
 Found when the whole job's team 09 spent a second a wiring in HiGHS. [Plain quotes no longer go there](../pricing-without-the-solver.md), but one line of spares, extras, stock, discounts or modules sends every wiring back.
 
@@ -13,7 +13,11 @@ Found when the whole job's team 09 spent a second a wiring in HiGHS. [Plain quot
 Cause: Hosts are classed by each port's length and class of switch. A cable that is sold by the metre makes each length a class, so eight ports give thousands of classes, each with all its sets of cards. Programmes had up to 22,000 variables in a sample of 29.
 
 Tried: Presolving above 6,000 variables took the first solve from a mean of 247 ms to 73. The primal simplex was slower, and other pricing rules gained a fifth at most.
-Not tried: Without modules no cage of a switch binds. If no discount on cables, NICs or the total has a threshold, `pricing/cards.py` can then choose for hosts by the price with spares, and leave only the switches to the solver.
-With thresholds, modules or a binding limit on power, its choices could be columns that are generated at the programme's dual prices.
 
-Test: `test_spare_cables_do_not_put_every_host_s_choices_to_the_solver` in `tests/fabric/test_cards.py`, which is expected to fail.
+Fix: Without modules no cage of a switch binds in shares. If no discount on cables, NICs or the total has a threshold, one more of them always costs the same. `pricing/cards.py` then chooses for each GPU by the price with spares and discounts, and the programme gets only the totals. If that price breaks a limit, the whole programme is solved as before.
+A seven-port wiring of 2,048 GPUs, with team 09's parts and spare cables, took 3.6 s and now takes 7 ms, for the same price to the cent.
+The first version gained nothing, and its test passed. It gave the hosts' links to the shortest cable, so that the programme had no answer and the old path ran. The test now takes the old path away.
+
+Left: thresholds, modules, cables with `ends` and a binding limit, where the hosts' choices could be columns that are generated at the programme's dual prices. An order also still states every class of host.
+
+Tests: the last three in `tests/fabric/test_cards.py`, of which the very last is expected to fail.

@@ -12,10 +12,11 @@ from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.plain import is_evident
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, growing
+from tests.open_bugs import open_bug
 
 LAX = {"max_nics_per_gpu": 4, "gpu_forwarding": True, "lossless_classes": 0}
-FREE_EXTRA = {"extras": [{"name": "manual", "per": "fabric", "price": 0}]}
-"""It makes a quote not plain, and so has the solver price it."""
+OUT_OF_REACH = {"discounts": [{"from": 1e14, "off": 0.1}]}
+"""No order gets it, but its threshold has the solver choose every part."""
 
 
 def random_hardware(rng, scale=1):
@@ -46,7 +47,7 @@ def random_design(rng):
 
 def quotes(hardware, has_phases=False, **limits):
     cluster = {"servers_per_rack": 2, "racks_per_row": 4, "switch_space_u": 4}
-    for own in hardware, hardware | FREE_EXTRA:
+    for own in hardware, hardware | OUT_OF_REACH:
         quote = campaign(256, 64, cluster, own, **LAX, **limits)
         yield growing(quote, 128, 256) if has_phases else quote
 
@@ -96,7 +97,6 @@ def test_a_wiring_that_no_parts_make_cool_enough_is_refused_as_the_solver_would(
     assert cooled >= 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/many-ports-slow-the-solver")
 def test_spare_cables_do_not_put_every_host_s_choices_to_the_solver(monkeypatch):
     rng, stated, solve = np.random.default_rng(1), [], Programme.in_shares
     design, hardware = random_design(rng), random_hardware(rng)
@@ -104,3 +104,37 @@ def test_spare_cables_do_not_put_every_host_s_choices_to_the_solver(monkeypatch)
     monkeypatch.setattr(Programme, "in_shares", lambda own: stated.append(own) or solve(own))
     assemble(design, next(quotes(hardware)))
     assert max((len(programme.cost) for programme in stated), default=0) < 100
+
+
+@pytest.mark.parametrize("has_phases", [False, True])
+def test_hosts_that_choose_alone_under_terms_find_the_solver_s_optimum(has_phases, monkeypatch):
+    rng, priced = np.random.default_rng(4), 0
+    for _ in range(25):
+        design, hardware = random_design(rng), random_hardware(rng)
+        for part in *hardware["nics"], *hardware["cables"]:
+            part["spares"] = float(rng.choice([0, 0.02, 0.3]))
+            part["discounts"] = [{"off": float(rng.choice([0, 0.1, 0.4]))}]
+            part["failures_per_year"] = float(rng.choice([0.01, 0.1]))
+        hardware["discounts"] = [{"off": float(rng.choice([0, 0.5]))}]
+        hardware["extras"] = [{"name": "licence", "per": "gpu", "price": 7}]
+        quote = next(quotes(hardware, has_phases))
+        with monkeypatch.context() as patch:
+            patch.setattr(pooled, "hosts_choose_alone", lambda _: False)
+            try:
+                expected = assemble(design, quote)
+            except Unbuildable:
+                continue
+        with monkeypatch.context() as patch:
+            patch.setattr(pooled.Statement, "_card", None)
+            found, priced = assemble(design, quote), priced + 1
+        assert (totals(found), found.bill) == (totals(expected), expected.bill)
+    assert priced >= 15
+
+
+@open_bug("many-ports-slow-the-solver")
+def test_nor_does_a_discount_s_threshold(monkeypatch):
+    rng, stated, solve = np.random.default_rng(1), [], Programme.in_shares
+    design, hardware = random_design(rng), random_hardware(rng)
+    monkeypatch.setattr(Programme, "in_shares", lambda own: stated.append(own) or solve(own))
+    assemble(design, [*quotes(hardware)][1])
+    assert max(len(programme.cost) for programme in stated) < 100

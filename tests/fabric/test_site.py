@@ -39,6 +39,7 @@ from tests.fabric.campaigns import (
     switch,
 )
 from tests.fabric.site_checker import FORMATS, check_exports
+from tests.open_bugs import open_bug
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "halls.yaml"
 HALLS = yaml.safe_load(EXAMPLE.read_text())
@@ -300,6 +301,20 @@ def test_the_cheapest_switch_that_the_racks_can_hold_is_bought(bulk, network_rac
     else:
         assert spared == 0
     check_exports(values, exported(campaign, candidate))
+
+
+@open_bug("a-site-that-only-just-fits-is-refused", raises=Unbuildable)
+def test_switches_are_placed_if_any_sharing_of_the_racks_holds_them():
+    """Each of two racks of 11 U has room for a leaf of 4 U and a spine of 7 U."""
+    site = {"halls": halls(1, network_racks=2), "server_rack": {"u": 0}, "network_rack": {"u": 11}}
+    switches = [
+        {"name": "low", "price": 1, "ports": {400: 8}, "height_u": 4},
+        {"name": "tall", "price": 2, "ports": {400: 16}, "height_u": 7},
+    ]
+    rows = [f"gpu{gpu},leaf{gpu % 2},400" for gpu in range(8)]
+    rows += [f"leaf{n % 2},spine{n // 2},400" for n in range(4)] + ["spine0,spine1,400"] * 8
+    quote = parsed(stated(site, 8, hardware={"switches": switches}, lossless_classes=0))
+    assemble(CableList("\n".join(["a,b,gbps", *rows]), literal=True), quote)
 
 
 def test_leaves_and_pods_begin_again_in_each_of_unequal_halls():

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from fractions import Fraction
+from math import inf
 from random import Random
 
 import pytest
@@ -15,10 +16,12 @@ from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, growing, switch
 from tests.fabric.test_assemblies import fibre, module, nic
+from tests.open_bugs import open_bug
 from validation.quotes.cases import case, parsed, without_each_line
-from validation.quotes.properties import checked_order, price_of
+from validation.quotes.properties import checked_order, cost_of, price_of
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 4)))
+DEARER = open_bug("some-orders-are-dearer-than-0-7-0-s")
 
 
 def bought(design, quote):
@@ -215,6 +218,27 @@ def test_a_placing_is_kept_if_its_price_only_swaps_the_models_of_like_switches()
     less = dict(without_each_line(values))["nic2"]
     assert (price := price_of(values, genome)) <= price_of(less, genome)
     assert checked_order(genome, parsed(values)).cost <= 1.005 * price * MONEY_UNITS
+
+
+@pytest.mark.parametrize(
+    ("seed", "earlier"),
+    [
+        (931914, 1_545_889.14),
+        (931737, 419_959.52),
+        (930026, 943_955.96),
+        pytest.param(930325, 1_898_928.3, marks=DEARER),
+        pytest.param(931554, 1_818_037.81, marks=DEARER),
+        pytest.param(930105, 300_299.6, marks=DEARER),
+    ],
+)
+def test_no_order_is_dearer_than_that_of_0_7_0(seed, earlier):
+    assert cost_of(*case(seed, rich=True)) <= earlier
+
+
+@open_bug("shuffles-can-leave-a-wide-gap", raises=Unbuildable)
+def test_a_wiring_has_an_order_unless_its_price_proves_that_it_cannot():
+    values, genome = case(930319, rich=True)
+    assert price_of(values, genome) == inf or checked_order(genome, parsed(values))
 
 
 def test_the_odd_one_of_three_twins_is_priced_with_a_splitter():

@@ -157,10 +157,16 @@ class Hardware(Section):
         return {"spray" if switch.is_infiniband else "ecmp" for switch in self.switches}
 
     @property
+    def has_splitter_cables(self) -> bool:
+        """Whether any cable states its `ends`, and so is laid as an assembly."""
+        return any(cable.ends for cable in self.cables)
+
+    @property
     def is_plain(self) -> bool:
         """Whether every link is one cable, and a wiring costs the sum of its parts' prices."""
         return not (
             self.modules
+            or self.has_splitter_cables
             or self.extras
             or self.discounts
             or any(switch.owned for switch in self.switches)

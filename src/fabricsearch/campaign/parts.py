@@ -110,7 +110,7 @@ class Nic(Failing):
 
 
 class Cable(Failing):
-    """One whole link, any transceivers included."""
+    """A cable, any transceivers included. Unless it states its `ends`, it is one link's share."""
 
     gbps: Gbps
     """Speed of the link."""
@@ -118,14 +118,29 @@ class Cable(Failing):
     """Its reach."""
     price_per_m: Price = 0
     """Added for each metre."""
+    ends: Annotated[tuple[Few, Few] | None, Field(exclude_if=lambda ends: not ends)] = None
+    """Plugs on each side, of which each fills a cage: [1, 2] is a splitter of two links."""
     watts: Watts = 0
-    """Both ends together."""
+    """All its ends together."""
     protocol: Protocol = None
     """That of the switches with which it works. Default: any."""
 
     @property
     def is_copper(self) -> bool:
         return self.max_m <= COPPER_REACH_M
+
+    @property
+    def links(self) -> int:
+        """The most that it carries."""
+        return max(self.ends or (1,))
+
+    @model_validator(mode="after")
+    def _is_a_stock_splitter(self) -> "Cable":
+        if self.ends and min(self.ends) > 1:
+            raise ValueError("a cable has one plug on one side, as in ends: [1, 2]")
+        if self.ends and self.price_per_m:
+            raise ValueError("a cable with ends has no price_per_m; list each stock length")
+        return self
 
 
 class Module(Failing):

@@ -48,6 +48,10 @@ def check_hardware(hardware: Hardware, cluster: Cluster | None) -> Iterator[Prob
     for index, module in enumerate(hardware.modules):
         found = _module(module, hardware, cluster)
         problems += (Problem(("modules", index, *path), text) for path, text in found)
+    fibres = {fibre.name for fibre in hardware.fibres}
+    for index, cable in enumerate(hardware.cables):
+        if cable.ends and cable.name in fibres:
+            problems.append(Problem(("cables", index, "name"), "is a fibre's too; rename one"))
     problems += *_devices(hardware), *_extras(hardware)
     return (Problem(("hardware", *path), text) for path, text in problems)
 

@@ -202,15 +202,17 @@ def _rack_name(floor: Floor, row: int, column: int) -> str:
 
 def _links(graph: Graph, order: Order, ports: Integers, campaign: Campaign) -> list[Link]:
     fibres, names = {each.name: each for each in campaign.hardware.fibres}, [*order.names, ""]
+    split = {each.name: each.ends for each in campaign.hardware.cables if each.ends}
 
     @cache
     def socket(cage: int, lane: int, module: int, leg: int, part: str) -> Socket:
-        near = fibres[part].ends[0] if leg >= 0 else 0
+        near = (split.get(part) or fibres[part].ends)[0] if leg >= 0 else 0
         name = "" if leg < 0 else f"A{leg + 1}" if leg < near else f"B{leg - near + 1}"
         return Socket(cage, None if lane < 0 else lane, names[module], name)
 
     @cache
     def medium(gbps: int, part: str, is_cable: bool) -> Medium:
+        is_cable |= part in split
         return Medium(gbps, part if is_cable else fibres[part].medium, is_cable)
 
     (part, steps, phase, assembly), ends = order.links, order.ends

@@ -78,19 +78,21 @@ def links_on_routes(installation: Installation, campaign: Campaign) -> dict[Rout
 
 
 def _half_milliwatts(installation: Installation, catalogue: Catalogue) -> list[int]:
-    """Each device's power with its optics. A cable draws half of its own at each end."""
+    """Each device's power with its optics. A cable is given half of its own at each plug."""
     switches, nics, modules = (
         {part.name: 2 * part.milliwatts for part, _ in parts}
         for parts in (catalogue.switches, catalogue.nics, catalogue.modules)
     )
     cables = {part.name: part.milliwatts for own in catalogue.cables.values() for part, _ in own}
-    devices = installation.devices
+    cables |= {part.name: part.milliwatts for part, _ in catalogue.splitters}
+    devices, plugs = installation.devices, set[tuple[int, str]]()
     power = [sum((switches if d.tier else nics)[name] for name in d.parts) for d in devices]
     cages = dict[tuple[int, int], str]()
     for link in installation.cables:
         for node, socket in (link.a, link.a_socket), (link.b, link.b_socket):
             if link.medium.is_cable:
-                power[node] += cables[link.cable]
+                power[node] += cables[link.cable] * ((link.assembly, socket.leg) not in plugs)
+                plugs.update([(link.assembly, socket.leg)] if link.assembly else [])
             elif socket.module and devices[node].tier:
                 cages[node, socket.cage] = socket.module
             elif socket.module and not socket.lane:  # GPUs may share one.

@@ -195,6 +195,7 @@ def _optics(catalogue: Catalogue, gbps: int) -> list[PartKey]:
     """The cables and modules of one speed that draw power, coolest first."""
     own: list[tuple[Part, Kind]] = [(p, "module") for p, m in catalogue.modules if gbps in m.ports]
     own += [(part, "cable") for part, _ in catalogue.cables.get(gbps, ())]
+    own += [(part, "cable") for part, cable in catalogue.splitters if cable.gbps == gbps]
     ranked = sorted((part.milliwatts, kind, part.name) for part, kind in own if part.milliwatts)
     return [(kind, name) for _, kind, name in ranked]
 
@@ -233,6 +234,7 @@ class Sizes:
             for p, _ in cables
             if p.name not in self._catalogue.copper
         ]
+        ends += [c.watts / 2 / c.links for _, c in self._catalogue.splitters if c.gbps == gbps]
         return ceil(round(model.watts + model.ports[gbps] * min(ends, default=0), 6))
 
     def _of(self, name: str, ports: Ports) -> Size:
@@ -249,7 +251,9 @@ class Sizes:
             if any(module.built_in for module in modules):
                 continue
             ends = [cable.milliwatts / POWER_UNITS / 2 for cable, _ in own.cables.get(gbps, ())]
-            in_cage = [*(end * lanes[gbps] for end in ends), *(module.watts for module in modules)]
+            plugs = [cable.watts / 2 for _, cable in own.splitters if cable.gbps == gbps]
+            in_cage = [*(end * lanes[gbps] for end in ends), *plugs, *(m.watts for m in modules)]
+            ends += plugs
             ends += [
                 m.watts / min(m.connectors or lanes[gbps], m.ports[gbps], lanes[gbps])
                 for m in modules

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from itertools import chain, product
-from math import inf
+from math import inf, isclose
 from operator import le
 from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.campaign.parts import Discounts
 from fabricsearch.fabric.laying.housing import house
 from fabricsearch.fabric.pricing.cages import models_with_cages
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
@@ -51,6 +52,13 @@ class Answer(NamedTuple):
         """The present cost of its parts and their power."""
         paid = zip(self.statement.ledger.paid, self.statement.demand.worth, strict=True)
         return sum(float(total_of(terms, self.values)) * float(worth) for terms, worth in paid)
+
+    def sits_on(self, discounts: Discounts) -> bool:
+        """Whether some phase's order only just reaches one of these discounts on its total."""
+        ledger = self.statement.ledger
+        phases = zip(ledger.ordered, ledger.taken_off, strict=True)
+        totals = [total_of(paid + off, self.values) for paid, off in phases]
+        return any(isclose(total, d.least) for total in totals for d in discounts if d.least)
 
     def ways(self) -> Iterator[Way]:
         """Those that it uses."""
@@ -133,6 +141,10 @@ class Programmes:
     def only(self, parts: set[PartKey]) -> "Programmes":
         """Those of a quote with just these parts, which are far smaller."""
         return Programmes(self._sited, self._catalogue.only(parts), self._effort)
+
+    def with_higher_thresholds(self, share: float) -> "Programmes":
+        """Those whose answers pass a discount on the whole order by this share, if at all."""
+        return Programmes(self._sited, self._catalogue.with_higher_thresholds(share), self._effort)
 
     def choices_of_hosts(self) -> int:
         """The sets of cards that the pooled programme offers to all its classes of hosts."""

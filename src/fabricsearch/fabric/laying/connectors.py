@@ -59,8 +59,10 @@ def _legs(
 ) -> Integers:
     """Each connector's, from its columns. They count on from the first leg of their side."""
     shapes, firsts = {part: fibre.ends for part, fibre in catalogue.fibres}, []
+    cables = {part: cable.ends for part, cable in catalogue.splitters if cable.ends}
     for each in draft.ways:
-        ends = (-1, -1) if each.medium.is_cable else shapes[each.line.part]
+        known = cables if each.medium.is_splitter_cable else shapes
+        ends = (-1, -1) if each.medium.is_cable else known[each.line.part]
         firsts.append(ends if ends[0] < 0 else (0, ends[0])[:: 1 if each.legs == ends else -1])
     first = np.array(firsts)[way, side]
     in_turn = np.lexsort((first, assembly))

@@ -51,6 +51,7 @@ _FEW_LINKS = 4096
 _MOST_CHOICES = 4000
 """If hosts have more, even the pooled programme can take minutes. A plain quote does without it."""
 _MOST_COOLINGS = 4
+_OVERSHOOTS = 0.0005, 0.002, 0.005, 0.015
 _TRIES = 2_000_000
 """For the mending of all drafts. Each may take half of those that are left."""
 _EFFORT, _RESERVE = 20_000, 13_000
@@ -154,6 +155,8 @@ class Search:
             yield from self._cooler()
             yield from self._cheaper()
             yield self._programmes.within_room(budget)
+            yield from self._past_thresholds()
+            yield from self._unshared()
             yield from self._simpler()
             if self._has_shuffles:
                 yield in_shares(budget, allows=_is_no_shuffle)
@@ -185,6 +188,26 @@ class Search:
         for shape in sorted(shapes, key=lambda ends: (ends[0] / ends[1], ends)):
             if not self._best:
                 yield self._programmes.in_shares(self._budget, allows=partial(_has_only, shape))
+
+    def _past_thresholds(self) -> Iterator[Answer]:
+        """Shares may reach a discount exactly, and their whole parts then fall short of it.
+
+        Making that up with switches or modules is dear, so these answers pass it by ever more.
+        """
+        assert self._pooled
+        for share in _OVERSHOOTS if self._pooled.sits_on(self._catalogue.discounts) else ():
+            answer = self._programmes.with_higher_thresholds(share).in_shares(self._budget)
+            if not (answer and self._in_units(answer.cost()) < self._ceiling()):
+                return
+            yield answer
+
+    def _unshared(self) -> Iterator[Answer]:
+        """With no connector of a switch shared, since bundles seldom fill all that shares do."""
+        assert self._pooled
+        if not all(map(_is_unshared, self._pooled.ways())):
+            answer = self._programmes.in_shares(self._budget, allows=_is_unshared)
+            if answer and self._may_win(answer):
+                yield answer
 
     def _simpler(self) -> Iterator[Answer]:
         """With each model wherever it has the ports, and with no connector of a switch shared."""

@@ -106,6 +106,8 @@ def _check_racks(order: Order, seated: Seated, quote: Hardware, floor: Floor) ->
     cables, modules = (_milliwatts(order.names, each) for each in (quote.cables, quote.modules))
     halves = np.tile(cables[order.links.part] * (order.links.assembly < 0), 2)
     first = seated.cages.first
+    split = _milliwatts(order.names, tuple(cable for cable in quote.cables if cable.ends))
+    halves[first] += np.tile(split[order.links.part], 2)[first]
     halves[first] += 2 * modules[order.ends.module.ravel()[first]]
     own = np.array([milliwatts_of(switch) for switch in quote.switches])[model]
     halves = np.bincount(seated.node, halves, gpus + len(model))[gpus:] + 2 * own

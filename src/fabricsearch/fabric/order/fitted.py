@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.campaign.parts import Cable
 from fabricsearch.fabric.order.columns import tallied
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.seats import Seated
@@ -33,23 +34,26 @@ def fitted(
     phase: int,
     parts: Counter[PartKey],
     milliwatts: int,
-    copper: set[str],
+    cables: tuple[Cable, ...],
 ) -> Fitted:
-    """`parts` and `milliwatts` are those of the phases up to this one, and `copper` has cables."""
+    """`parts` and `milliwatts` are those of the phases up to this one, and `cables` the quote's."""
     node, cages, links = seated.node, seated.cages, order.links
     laid, module = np.tile(links.phase, 2), order.ends.module.ravel()[cages.first]
     in_host = (node < len(order.nics)) & (laid <= phase)
     host_ends = Counter[PartKey]()
-    for cable, number in tallied(np.tile(links.part, 2)[in_host & np.tile(links.assembly < 0, 2)]):
+    split, copper = {c.name for c in cables if c.ends}, {c.name for c in cables if c.is_copper}
+    is_cable = (links.assembly < 0) | np.isin(order.names, [*split])[links.part]
+    for cable, number in tallied(np.tile(links.part, 2)[in_host & np.tile(is_cable, 2)]):
         if order.names[cable] not in copper:
             host_ends["cable", order.names[cable]] = number
     has_module = in_host[cages.first] & (module >= 0)
     for own, number in tallied(module[has_module]):
         host_ends["module", order.names[own]] = number
     held, of_its_gpu = cages.size()[has_module], np.bincount(node)[node[cages.first][has_module]]
-    coppers = sum(parts["cable", name] for name in copper)
-    each = {"module": 1, "cable": 2}
-    optics = sum(each.get(kind, 0) * number for (kind, _), number in parts.items()) - 2 * coppers
+    is_cable &= links.phase <= phase
+    coppers = int(np.sum(is_cable & np.isin(order.names, [*copper])[links.part]))
+    optics = sum(number for (kind, _), number in parts.items() if kind == "module")
+    optics += 2 * (int(is_cable.sum()) - coppers)
     sole = int(np.sum((held > 1) & (held == of_its_gpu)))
     in_hosts = host_ends.total()
     return Fitted(milliwatts, parts, host_ends, coppers, (in_hosts, optics - in_hosts, sole))

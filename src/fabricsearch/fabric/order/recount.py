@@ -53,7 +53,6 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
     per_milliwatt = _units(campaign.price_per_watt, MONEY_UNITS // POWER_UNITS)
     per_move, cost, paid, power = _units(campaign.growth.price_per_move, MONEY_UNITS), 0, [], 0
     needs, ordered = _installed(order, seated, campaign, quote), 0
-    copper = {cable.name for cable in quote.cables if cable.is_copper}
     parts, standing = Counter[PartKey](), []
     for phase, (items, needed, worth) in enumerate(zip(order.items, needs, worths, strict=True)):
         goods = _goods(items, needed, products, stock, quote.discounts)
@@ -73,7 +72,7 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
         cost, power = cost + paid[-1] - deferred, power + milliwatts
         for (kind, name, _), number in needed.items():
             parts[cast(Kind, kind), name] += number * (kind != "extra")
-        standing.append(fitted(order, seated, phase, +parts, power, copper))
+        standing.append(fitted(order, seated, phase, +parts, power, quote.cables))
     require(cost == order.cost, "its cost is not that of its lines")
     return Totals(cost, tuple(paid), power, ordered, tuple(standing))
 
@@ -116,12 +115,14 @@ def _installed(
     ):
         needed[when]["cable", order.names[own], length * (order.names[own] in metered)] += number
     fibres = np.where(assembly < 0, -1, part)
+    split = {cable.name for cable in quote.cables if cable.ends}
     for kind, units, parts, laid in (
         ("fibre", assemblies, fibres, phase),
         ("module", cages, order.ends.module.ravel(), np.tile(phase, 2)),
     ):
         for when, own, number in tallied(units.least(laid), parts[units.first]):
-            needed[when][kind, order.names[own], 0] += number * (own >= 0)
+            is_cable = kind == "fibre" and order.names[own] in split
+            needed[when]["cable" if is_cable else kind, order.names[own], 0] += number * (own >= 0)
     for (when, cards), number in Counter(zip(of_gpu.tolist(), order.nics, strict=True)).items():
         for card in cards:
             needed[when]["nic", card, 0] += number

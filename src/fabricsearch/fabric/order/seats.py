@@ -140,13 +140,13 @@ def _reach_and_media(order: Order, quote: Hardware, gbps: Integers) -> tuple[Int
     That is a place among the quote's cables, which its fibres follow.
     """
     (part, steps, _, assembly), rows = order.links, []
-    kinds, cables = (
-        grouped(part, assembly.clip(max=0), gbps),
-        [cable.name for cable in quote.cables],
-    )
+    kinds, cables = grouped(part, assembly.clip(max=0), gbps), [each.name for each in quote.cables]
+    split = {cable.name for cable in quote.cables if cable.ends}
     fibres, media = [each.name for each in quote.fibres], [each.medium for each in quote.fibres]
     for at, longest in zip(kinds.first.tolist(), kinds.most(steps).tolist(), strict=True):
-        name, is_cable = order.names[part[at]], assembly[at] < 0
+        name = order.names[part[at]]
+        require(name not in split or assembly[at] >= 0, f"{name!r} is laid without its ends")
+        is_cable = assembly[at] < 0 or name in split
         require(name in (cables if is_cable else fibres), f"{name!r} is not on offer")
         if is_cable:
             cable = quote.cables[medium := cables.index(name)]
@@ -176,6 +176,9 @@ def _check_cage(order: Order, quote: Hardware, device: Switch | Nic, cage: _Cage
     built_in = [module for module in modules if module.built_in]
     if cage.medium < len(quote.cables):
         require(cage.module < 0 and not built_in, f"a cable is in optics of {device.name!r}")
+        if (cable := quote.cables[cage.medium]).ends:
+            is_one = cage.last_connector == 0 and cage.links <= cable.links
+            require(is_one, f"a cage of {device.name!r} has two plugs of {cable.name!r}")
         return
     if cage.module >= 0:
         require(not built_in, f"{device.name!r} takes no module")
@@ -205,6 +208,7 @@ def _check_assemblies(order: Order, quote: Hardware, connectors: Grouped) -> Gro
     assemblies, is_fibre = grouped(assembly), assembly >= 0
     require(grouped(assembly[is_fibre]).agree(part[is_fibre]), "an assembly is of two parts")
     sides = {fibre.name: fibre.ends for fibre in quote.fibres}
+    sides |= {cable.name: cable.ends for cable in quote.cables if cable.ends}
     near, far = np.array([sides.get(name, (0, 0)) for name in order.names])[part[is_fibre]].T
     leg, plugged = order.ends.leg[:, is_fibre], connectors.of.reshape(2, -1)[:, is_fibre].ravel()
     require((leg >= 0) & (leg < near + far), "an assembly has too few legs")

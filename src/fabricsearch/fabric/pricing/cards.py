@@ -1,4 +1,4 @@
-"""Each GPU's cheapest NICs and cables from a plain quote.
+"""Each GPU's cheapest NICs and cables from a quote that has no modules.
 
 All the links in a NIC's cage take one model of cable, so more or dearer cards can pay for
 themselves. In shares a switch's cages hold any mixture, and so every GPU chooses by itself.
@@ -6,15 +6,16 @@ themselves. In shares a switch's cages hold any mixture, and so every GPU choose
 
 from collections import Counter
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, chain
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Kind, Part, Ports, share_off
 from fabricsearch.fabric.pricing.hosts import host_cages, host_ports
+from fabricsearch.fabric.pricing.terms import as_written
 from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Hashes, Int32s, Int64s, inner, wrap, zero_hashes, zeros
@@ -54,6 +55,13 @@ class _Cables(NamedTuple):
     reach: Int64s
 
 
+def hosts_choose_alone(catalogue: Catalogue) -> bool:
+    """Whether one more NIC or cable costs the same in shares, whatever else is bought."""
+    own = (each for (kind, _), each in catalogue.products.items() if kind in ("nic", "cable"))
+    discounts = chain(catalogue.discounts, *(each.discounts for each in own))
+    return not (catalogue.modules or catalogue.splitters or any(each.least for each in discounts))
+
+
 def cheapest_hosts(wanted: Wanted, catalogue: Catalogue) -> list[Bought]:
     """By phase. Ties go to fewer watts. Raises OverflowError if one GPU could cost billions."""
     ports, timing = host_ports(wanted, catalogue), wanted.timed()
@@ -88,15 +96,22 @@ def cheapest_cards(
 @lru_cache(maxsize=2**10)
 def _offer(catalogue: Catalogue, ports: Ports) -> tuple[list[Cards], list[Part], _Choices, _Cables]:
     """What a GPU with these ports may take, as parts and as a loop reads them."""
-    sets = catalogue.every_nics_for(ports)
+
+    def cost_of(cards: Cards) -> int:
+        return sum(_with_terms("nic", card, catalogue).cost for card in cards)
+
+    sets = sorted(catalogue.every_nics_for(ports), key=cost_of)
     cages = [host_cages(catalogue, ((ports, cards),)) for cards in sets]
     offered, spans = list[tuple[Part, int]](), list[tuple[int, int]]()
     for gbps, links in ports:
         own = sorted(catalogue.cables[gbps], key=lambda each: each[0][1:])
         spans += [(len(offered), len(offered) + len(own))] * links
         offered += own
-    costs = [sum(card.cost for card in cards) for cards in sets]
-    dearest = max((part.cost + part.cost_per_step * reach for part, reach in offered), default=0)
+    costs, paid = (
+        [*map(cost_of, sets)],
+        [(_with_terms("cable", p, catalogue), n) for p, n in offered],
+    )
+    dearest = max((part.cost + part.cost_per_step * reach for part, reach in paid), default=0)
     if max(costs) + len(spans) * dearest >= _DEAREST:
         raise OverflowError
     choices = _Choices(
@@ -107,9 +122,19 @@ def _offer(catalogue: Catalogue, ports: Ports) -> tuple[list[Cards], list[Part],
         np.array([cage.ports[-1][1] + 1 for own in cages for cage in own], np.int32),
         *np.array(spans, np.int32).reshape(-1, 2).T.copy(),
     )
-    table = [(part.cost, part.cost_per_step, part.milliwatts, reach) for part, reach in offered]
+    table = [(part.cost, part.cost_per_step, part.milliwatts, reach) for part, reach in paid]
     cables = _Cables(*np.array(table, np.int64).reshape(-1, 4).T.copy())
     return sets, [part for part, _ in offered], choices, cables
+
+
+def _with_terms(kind: Kind, part: Part, catalogue: Catalogue) -> Part:
+    """Return the part with its share of spares and its discounts in its costs."""
+    product = catalogue.products[kind, part.name]
+    share = 1 + as_written(product.spares)
+    for offered in product.discounts, catalogue.discounts:
+        share *= 1 - as_written(share_off(offered))
+    cost = part.cost - part.price + round(part.price * share)
+    return part._replace(cost=cost, cost_per_step=round(part.cost_per_step * share))
 
 
 @loop

@@ -134,8 +134,12 @@ class Catalogue:
         self.extras = [(self._part("extra", each), each) for each in hardware.extras]
         self.nics = [(self._part("nic", nic), nic) for nic in hardware.nics]
         self.cables: dict[int, list[tuple[Part, int]]] = {}
-        """For each speed, its cables and their reach in half metres."""
-        for cable in hardware.cables:
+        """For each speed, its cables without `ends`, and their reach in half metres."""
+        self.splitters = [
+            (self._part("cable", each), each) for each in hardware.cables if each.ends
+        ]
+        """The cables with `ends`. Each is an assembly whose plugs need no modules."""
+        for cable in (each for each in hardware.cables if not each.ends):
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
             part = self._part("cable", cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
@@ -145,7 +149,8 @@ class Catalogue:
         )
         self.speeds = np.array(sorted(campaign.hardware.link_speeds), np.int32)
         """Those of the whole quote, so that a plan's trunks serve each protocol."""
-        self._optical_speeds = {gbps for module in hardware.modules for gbps in module.ports}
+        self._assembled_speeds = {gbps for module in hardware.modules for gbps in module.ports}
+        self._assembled_speeds |= {cable.gbps for _, cable in self.splitters}
         self.is_plain = campaign.hardware.is_plain
         self.discounts = hardware.discounts
         self.owned = {each.name: each.owned for each in switches if each.owned}
@@ -210,6 +215,12 @@ class Catalogue:
         }
         return Catalogue(self._campaign, self._hardware.with_derived(**kept), self.avoided)
 
+    def with_higher_thresholds(self, share: float) -> "Catalogue":
+        """The same, if each discount on the whole order began at a total higher by this share."""
+        raised = tuple(d.with_derived(least=d.least * (1 + share)) for d in self.discounts)
+        hardware = self._hardware.with_derived(discounts=raised)
+        return Catalogue(self._campaign, hardware, self.avoided)
+
     def derived(self, make: Callable[["Catalogue"], T]) -> T:
         """What `make` gives for this catalogue, made once."""
         if make not in self._derived:
@@ -244,7 +255,7 @@ class Catalogue:
             for ports in switches:
                 catalogue.switch_for(ports)
             for gbps, steps in cables:
-                if gbps not in catalogue._optical_speeds:
+                if gbps not in catalogue._assembled_speeds:
                     catalogue.cable_for(gbps, steps)
 
         check(self)

@@ -16,6 +16,7 @@ import numpy as np
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.numbering import Kinds, kinds_of_rows
+from fabricsearch.fabric.pricing.cards import Bought
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.hosts import HostPorts, host_ports
 from fabricsearch.fabric.pricing.wanted import Wanted, sums
@@ -96,6 +97,16 @@ class HostClass(NamedTuple):
     gpus: tuple[tuple[Ports, tuple[Port, ...]], ...]
 
 
+class Settled(NamedTuple):
+    """Hosts that have chosen their parts outside the programme, and so need no classes."""
+
+    bought: list[Bought]
+    gpus: list[int]
+    """These two are by phase."""
+    links: dict[tuple[int, int, int], int]
+    """By class of switch, speed and phase, the links that join them."""
+
+
 class Demand(NamedTuple):
     switches: list[SwitchClass]
     cells: list[Cell]
@@ -107,6 +118,7 @@ class Demand(NamedTuple):
     """For each trunk between switches."""
     host_of: Int32s
     """For each host, in the order of ranks."""
+    settled: Settled | None = None
 
 
 def fitting_models(wanted: Wanted, catalogue: Catalogue) -> Models:
@@ -115,7 +127,14 @@ def fitting_models(wanted: Wanted, catalogue: Catalogue) -> Models:
     return Models(wanted.switches.kind, choices)
 
 
-def demand_of(wanted: Wanted, catalogue: Catalogue, models: Models, grain: Grain) -> Demand:
+def demand_of(
+    wanted: Wanted,
+    catalogue: Catalogue,
+    models: Models,
+    grain: Grain,
+    bought: list[Bought] | None = None,
+) -> Demand:
+    """If the hosts' parts are already `bought`, it has no classes of hosts."""
     ways, (trunks, *_, steps), timing = catalogue.derived(Ways), wanted.plan, wanted.timed()
     longest = _longest(trunks.low, trunks.high, steps, len(wanted.plan.places.row))[wanted.racks :]
     classes, switches = _classes(wanted, catalogue, models, longest, grain)
@@ -134,8 +153,18 @@ def demand_of(wanted: Wanted, catalogue: Catalogue, models: Models, grain: Grain
     )
     counts = sums((cell.of,), (len(table),), links).tolist()
     cells = [Cell._make((*row, number)) for row, number in zip(table, counts, strict=True)]
-    hosts, host_of = _hosts(wanted, catalogue, high, band)
-    return Demand(switches, cells, hosts, timing.worth, classes.of, cell.of, host_of)
+    hosts, host_of = ([], of_racks[:0]) if bought else _hosts(wanted, catalogue, high, band)
+    settled = _settled(wanted, catalogue, high, bought) if bought else None
+    return Demand(switches, cells, hosts, timing.worth, classes.of, cell.of, host_of, settled)
+
+
+def _settled(wanted: Wanted, catalogue: Catalogue, high: Int32s, bought: list[Bought]) -> Settled:
+    trunks, own = wanted.plan.trunks, slice(wanted.first_between)
+    speeds = catalogue.speeds.take(trunks.speed[own])
+    kinds, table = kinds_of(high[own], speeds, wanted.timed().of_trunk[own])
+    numbers = sums((kinds.of,), (len(table),), trunks.links[own]).tolist()
+    links = {(at, gbps, phase): n for (at, gbps, phase), n in zip(table, numbers, strict=True)}
+    return Settled(bought, [*map(sum, wanted.new_gpus(catalogue.floor))], links)
 
 
 def _classes(

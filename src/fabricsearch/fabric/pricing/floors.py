@@ -12,7 +12,7 @@ P = TypeVar("P", bound=Product)
 
 
 def price_floor(hardware: Hardware) -> Hardware:
-    """Every discount is taken, owned models are free, and modules are bought by the port."""
+    """Every discount is taken, owned models are free, and modules and splitters go by the link."""
 
     def cheapest(part: P) -> P:
         share = _paid(hardware.discounts) * _paid(part.discounts) * (not getattr(part, "owned", 0))
@@ -23,9 +23,17 @@ def price_floor(hardware: Hardware) -> Hardware:
         kind: tuple(map(cheapest, getattr(hardware, kind)))
         for kind in ("switches", "nics", "cables", "modules", "fibres")
     }
-    links = *parts["cables"], *_optical_links(hardware.model_copy(update=parts))
+    links = *map(_one_link_of, parts["cables"]), *_optical_links(hardware.model_copy(update=parts))
     none = dict.fromkeys(("modules", "fibres", "extras"), ())
     return hardware.model_copy(update={**parts, **none, "cables": links})
+
+
+def _one_link_of(cable: Cable) -> Cable:
+    """A splitter's links share its price and its power."""
+    if not cable.ends:
+        return cable
+    shares = {"price": cable.price / cable.links, "watts": cable.watts * 1000 // cable.links / 1000}
+    return cable.with_derived(**shares, ends=None)
 
 
 def _optical_links(hardware: Hardware) -> Iterator[Cable]:

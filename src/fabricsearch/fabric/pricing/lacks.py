@@ -45,6 +45,8 @@ def lack(
         for a, b in both
     )
     link = f"a {gbps}G link between {pair} is {steps / STEPS_PER_M:g} m long"
+    if medium.is_splitter_cable and reach >= steps:
+        return f"{link}, and {medium.name!r} cannot join two cages that each hold several links"
     if reach < steps:
         return f"{link}, and no cable or pair of modules that fits them reaches that far"
     what = "fibre" if many == 1 else "splitter" if few == 1 else "shuffle"

@@ -10,9 +10,12 @@ from math import ceil, floor
 
 import numpy as np
 
+from fabricsearch.campaign.parts import Cable
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bill import Amounts
 from fabricsearch.fabric.pricing.cages import within_cages
+from fabricsearch.fabric.pricing.cards import cheapest_hosts, hosts_choose_alone
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
@@ -25,7 +28,7 @@ from fabricsearch.fabric.pricing.racks import RackKinds
 from fabricsearch.fabric.pricing.statement import Statement
 from fabricsearch.fabric.pricing.terms import CENT
 from fabricsearch.fabric.pricing.vertex import Exact
-from fabricsearch.fabric.pricing.wanted import Wanted
+from fabricsearch.fabric.pricing.wanted import Wanted, sums
 from fabricsearch.fabric.pricing.ways import Ways
 
 
@@ -44,6 +47,10 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget, in_racks: boo
         plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
         if plain and not in_racks and (found := _without_the_solver(wanted, plain, budget)):
             return found
+        if not (plain or in_racks) and hosts_choose_alone(catalogue):
+            found = _with_settled_hosts(wanted, catalogue)
+            if found and _keeps(found, budget):
+                return found
     fitting = fitting_models(wanted, catalogue)
     racks = RackKinds(wanted, catalogue) if in_racks else None
     demand = demand_of(wanted, catalogue, racks.models(fitting) if racks else fitting, "pooled")
@@ -83,6 +90,24 @@ def _without_the_solver(wanted: Wanted, plain: Price, budget: Budget) -> Price |
     return as_priced_in(plain.catalogue, leanest) if is_too_large else None
 
 
+def _with_settled_hosts(wanted: Wanted, catalogue: Catalogue) -> Price | None:
+    """Return the price with no limits, or None if there is none. Each GPU chooses by itself.
+
+    With many ports there are thousands of classes of hosts, which this spares the solver.
+    """
+    try:
+        for band in _counting_bands(wanted, catalogue):
+            catalogue.cable_for(band.gbps, band.longest)
+    except Unbuildable:
+        return None
+    fitting, bought = fitting_models(wanted, catalogue), cheapest_hosts(wanted, catalogue)
+    demand = demand_of(wanted, catalogue, fitting, "pooled", bought)
+    statement = Statement(demand, catalogue, is_whole=False)
+    statement.ledger.close(Budget(), wanted.compact.switch_count)
+    values = statement.programme.in_shares()
+    return _price(wanted, catalogue, statement, values) if values else None
+
+
 def _keeps(price: Price, budget: Budget) -> bool:
     pairs = zip(price.amounts(), budget, strict=True)
     return all(most is None or amount <= most for amount, most in pairs)
@@ -98,11 +123,15 @@ def _price(wanted: Wanted, catalogue: Catalogue, statement: Statement, values: V
             used.add((kind, part.name))
             if catalogue.has_own_rates:
                 counts[phase][kind, part.name] += quantity
-            copper[phase][part.name in catalogue.copper] += quantity * (kind == "cable")
+            if isinstance(cable := catalogue.products[kind, part.name], Cable):
+                copper[phase][cable.is_copper] += quantity * cable.links
             modules[phase] += quantity * (kind == "module")
     host_ends, shared = _host_optics(statement, catalogue, values)
     in_hosts = [sum(own.values()) for own in host_ends]
-    instalments = []
+    instalments, laid = (
+        [],
+        sums((wanted.timed().of_trunk,), (len(copper),), wanted.plan.trunks.links),
+    )
     for phase, (paid, watts) in enumerate(zip(ledger.paid, ledger.watts, strict=True)):
         cost = order = _money(total_of(paid, values))
         if catalogue.has_running_costs:
@@ -113,7 +142,7 @@ def _price(wanted: Wanted, catalogue: Catalogue, statement: Statement, values: V
         instalments.append(
             Instalment(
                 amounts,
-                round(copper[phase][True]),
+                min(round(copper[phase][True]), int(laid[phase])),  # A splitter may not be full.
                 optics if any(modules) else None,
                 counts[phase],
                 host_ends[phase],
@@ -150,6 +179,10 @@ def _host_optics(
                 elif plug.medium.name not in catalogue.copper:
                     in_hosts[cage.phase]["cable", plug.medium.name] += count * len(cage.ports)
                 shared[cage.phase] += count * bool(plug.module) * cage.whole_gpus
+    if settled := statement.demand.settled:
+        for own, bought in zip(in_hosts, settled.bought, strict=True):
+            optical = (each for each in +bought.cables if each.name not in catalogue.copper)
+            own.update({("cable", each.name): bought.cables[each] for each in optical})
     return in_hosts, shared
 
 

@@ -90,12 +90,13 @@ def _watts(fitted: Fitted, catalogue: Catalogue) -> Terms:
 
 
 def _half_milliwatts(fitted: Fitted, catalogue: Catalogue) -> Iterator[tuple[Terms, int]]:
-    """The switches draw power, and so do their optics. A cable draws half its own at each end."""
+    """Switches draw power, and so do their optics. A cable is given half its own at each plug."""
     cables = {part.name: part for own in catalogue.cables.values() for part, _ in own}
+    cables |= {part.name: part for part, _ in catalogue.splitters}
     yield from ((terms, 2 * model.milliwatts) for model, terms in fitted.models.items())
     for (_, plug), phases in fitted.cages.items():
         if plug.module and not plug.is_built_in:
             yield from ((terms, 2 * plug.module.part.milliwatts) for terms in phases.values())
     for (_, plug), terms in (each for seats in fitted.seats for each in seats.taken.items()):
-        if plug.medium.is_cable:
+        if plug.medium.is_cable or plug.medium.is_splitter_cable:
             yield terms, cables[plug.medium.name].milliwatts

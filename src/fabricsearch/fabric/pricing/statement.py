@@ -9,10 +9,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import islice, product
 from math import prod
+from operator import attrgetter
 from typing import NamedTuple
 
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
-from fabricsearch.fabric.pricing.demand import Cell, Demand, HostClass, Port
+from fabricsearch.fabric.pricing.demand import Cell, Demand, HostClass, Port, Settled
 from fabricsearch.fabric.pricing.fitting import ByPhase, Fitter, by_phase
 from fabricsearch.fabric.pricing.hosts import HostCage, card_sorts, joint_cages
 from fabricsearch.fabric.pricing.ledger import Ledger
@@ -105,10 +106,12 @@ class Statement:
         """For each cell, the links that take each way."""
         self.cards = [self._card(hosts) for hosts in demand.hosts]
         self.fills = {cage: self._fill(cage, number) for cage, number in self._cages.items()}
+        if demand.settled:
+            self._settle(demand.settled)
         self._share_connectors()
         self._count_shuffles()
         self.switches = [*map(self._fitter.fit, demand.switches, self._needs)]
-        gpus = [0] * len(demand.worth)
+        gpus = demand.settled.gpus if demand.settled else [0] * len(demand.worth)
         for hosts in demand.hosts:
             gpus[hosts.phase] += hosts.number * len(hosts.gpus)
         for phase, part, number in cluster_extras(gpus, catalogue):
@@ -195,6 +198,21 @@ class Statement:
             joint = self._caged(hosts, joint_cages(self._catalogue, gpus), number)
             found.append(Carded(number, joint, by_gpu))
         return found
+
+    def _settle(self, hosts: Settled) -> None:
+        """Install the parts that hosts have chosen. In shares, all cables fill cages alike."""
+        one, install = self.programme.one, self.ledger.install
+        for phase, (cards, cables, steps) in enumerate(hosts.bought):
+            for card, number in (+cards).items():
+                install(Line("nic", card), phase, [(one, number)])
+            for cable, number in (+cables).items():  # Two lengths make up any total.
+                shorter, longer = divmod(steps[cable] * bool(cable.cost_per_step), number)
+                for length, own in (shorter, number - longer), (shorter + 1, longer):
+                    install(Line("cable", cable, length), phase, [(one, own)])
+        for (switches, gbps, phase), links in hosts.links.items():
+            medium = max(self.plugs(switches, gbps), key=attrgetter("reach")).medium
+            need = Need(medium, 1, 0, bool(self.demand.switches[switches].to_hosts))
+            self._needs[switches][need][phase].append((one, links))
 
     def _caged(self, hosts: HostClass, cages: list[HostCage], number: Terms) -> Caged:
         """So many of the hosts have these cages."""

@@ -22,6 +22,8 @@ class Medium(NamedTuple):
     gbps: int
     name: str
     is_cable: bool
+    is_splitter_cable: bool = False
+    """A cable with `ends` is laid as a fibre is, so it is not marked `is_cable`."""
 
 
 class Line(NamedTuple):
@@ -95,10 +97,12 @@ class Ways:
             stock = self._fibres[fibre.medium].setdefault(tuple(sorted(fibre.ends)), [])
             stock.append(Line("fibre", part, int(fibre.metres * STEPS_PER_M)))
         self._cables = {part.name: part for own in catalogue.cables.values() for part, _ in own}
-        self.widest = max(
-            (_use(module, gbps)[1] for _, module in catalogue.modules for gbps in module.ports),
-            default=1,
-        )
+        self.splitters = {
+            Medium(cable.gbps, part.name, False, True): (part, cable)
+            for part, cable in catalogue.splitters
+        }
+        widths = [_use(module, gbps)[1] for _, module in catalogue.modules for gbps in module.ports]
+        self.widest = max([1, *widths, *(cable.links for _, cable in catalogue.splitters)])
         """The most links that any connector carries."""
         self._wide = {
             Medium(gbps, module.medium, False)
@@ -116,6 +120,7 @@ class Ways:
         cables = [each for own in self._catalogue.cables.values() for each in own]
         metered = max((reach for part, reach in cables if part.cost_per_step), default=0)
         lengths = {int(fibre.metres * STEPS_PER_M) for _, fibre in self._catalogue.fibres}
+        lengths |= {int(cable.max_m * STEPS_PER_M) for _, cable in self._catalogue.splitters}
         lengths |= {*(reach for _, reach in cables), *range(min(metered, longest) + 1)}
         ends = np.array(sorted({*lengths, max(longest, *lengths)}), np.int32)
         return ends[ends.searchsorted(np.arange(longest + 1))]
@@ -152,6 +157,9 @@ class Ways:
         built_in = [pair for pair in modules if pair[1].built_in]
         for part, reach in () if built_in else self._catalogue.cables.get(gbps, ()):
             yield Plug(Medium(gbps, part.name, True), reach, lanes, 1)
+        for medium, (_, cable) in () if built_in else self.splitters.items():
+            if medium.gbps == gbps:
+                yield Plug(medium, int(cable.max_m * STEPS_PER_M), 1, cable.links)
         for part, module in built_in or modules:
             if gbps in module.ports:
                 medium, reach = Medium(gbps, module.medium, False), int(module.max_m * STEPS_PER_M)
@@ -180,6 +188,9 @@ class Ways:
                 line = Line("cable", part, steps if part.cost_per_step else 0)
                 found += [Way(medium, line.steps or reach, line)] * (steps <= reach)
                 continue
+            if medium.is_splitter_cable:
+                found += self._split(medium, ends, held) if steps <= ends[0][0].reach else []
+                continue
             for shape, stock in sorted(self._fibres[medium.name].items()):
                 for line in self._worth_buying(stock, steps, is_whole, shape != (1, 1)):
                     may_drop = shape != (1, 1) and not (keeps_shuffles and min(shape) > 1)
@@ -190,6 +201,16 @@ class Ways:
                         pairs = _widths(legs, a, b, parallel, held) if a and b else ()
                         found += [Way(medium, line.steps, line, legs, each) for each in pairs]
         return found
+
+    def _split(self, medium: Medium, ends: list[list[Plug]], held: int) -> list[Way]:
+        """Return the ways of a cable with `ends`, whose one plug may be at either end of a link."""
+        (part, cable), reach = self.splitters[medium], ends[0][0].reach
+        low, high = ({plug.width for plug in end} for end in ends)
+        return [
+            Way(medium, reach, Line("cable", part), legs, widths)
+            for legs in sorted({(1, cable.links), (cable.links, 1)})
+            for widths in _widths(legs, low, high, 1, held)
+        ]
 
     def _is_only_dearer(self, medium: Medium, line: Line, steps: int, is_whole: bool) -> bool:
         """Whether no connector can share a splitter or shuffle, and straight fibres cost less."""

@@ -37,6 +37,10 @@ def misfit(
     def socket(link: Link) -> Socket:
         return link.a_socket if link.a == node else link.b_socket
 
+    cabled = [own for own in cages if own[0].medium.is_cable and own[0].assembly]
+    held = [{(link.assembly, socket(link).leg) for link in links} for links in cabled]
+    if not sum(map(len, held)) == len(held) == len(set().union(*held)):
+        return "a splitter cable's plug would share a cage, or be in two"
     optical = [links for links in cages if socket(links[0]).module]
     if len(optical) > len({socket(link).cage for links in optical for link in links}):
         return "the links would take more modules than the order has"

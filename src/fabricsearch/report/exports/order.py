@@ -59,7 +59,8 @@ def cables(plan: ExportPlan) -> dict[str, str]:
     modules = 2 * bool(plan.campaign.hardware.modules)
     is_phased = bool(plan.installation.cables[0].phase)
     has_routes = bool(plan.campaign.site and plan.campaign.site.routes)
-    is_given = modules, modules, has_routes, is_phased, modules, modules, modules
+    has_legs = bool(modules) or plan.campaign.hardware.has_splitter_cables
+    is_given = modules, modules, has_routes, is_phased, has_legs, has_legs, has_legs
     columns = *CABLE_COLUMNS, *compress(EXPORTED_IF_ANY, is_given)
     rows = (
         (
@@ -70,7 +71,7 @@ def cables(plan: ExportPlan) -> dict[str, str]:
             *(safe(link.a_socket.module), safe(link.b_socket.module))[:modules],
             *[" > ".join(link.halls)] * has_routes,
             *(link.phase,) * is_phased,
-            *(link.assembly, link.a_socket.leg, link.b_socket.leg) * bool(modules),
+            *(link.assembly, link.a_socket.leg, link.b_socket.leg) * has_legs,
         )
         for link, a, b in plan.cables
     )
