@@ -10,7 +10,7 @@ Kind: a wrong answer. Status: open. Three of the six worst known cases are fixed
 | 931737 | 419,960 | +1.9% | -0.5% | HiGHS ended a branch with "unknown". |
 | 930026 | 943,956 | +1.6% | -0.2% | Shares reach a discount exactly, and whole parts fall short of it. |
 | 930325 | 1,898,928 | +1.2% | +1.2% | The first draft's outfit spends all of the work on reaching a discount. |
-| 931554 | 1,818,038 | +0.9% | +0.9% | Its price moves no cable between phases. |
+| 931554 | 1,818,038 | +0.9% | +0.3% | Its price moves 40 cables between phases, where 128 would pay. |
 | 930105 | 300,300 | +0.7% | +0.7% | The cheapest order lands within 16 of a threshold of 299,328. |
 
 | Change | By itself |
@@ -25,7 +25,7 @@ What failed:
 
 - For 930325, 16 kinds of start with unlimited work got no lower than 1,913,092, which is still 0.7% over.
 - For 930105, every start pads with a second NIC, whose one spare is rounded up. The exact programme has 1,635 variables, and finds nothing better within its work.
-- For 931554, planning moves as if all cables shared cages gives 0.7.0's 128 moves, but the price's parts are then judged to leave no room for them.
+- For 931554, the price's rounded parts [vetoed every move](placing-lets-a-line-raise-a-price.md), which is mended. Planning moves as if all cables shared cages then gives 0.7.0's 128 moves, and an order of 1,800,409, which is 1.0% below it. That is not used yet: it plans moves for which no parts are known to have room, and it has been tried on no other quote.
 
 The 13 small cases were not run again, since their seeds were not kept.
 

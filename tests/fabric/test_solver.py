@@ -204,9 +204,6 @@ def test_shuffles_share_their_legs_at_the_switches_that_are_full():
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bugs/placing-lets-a-line-raise-a-price"
-)
 def test_no_added_line_raises_a_price_by_another_placing():
     values, genome = case(930549, rich=True)
     less = dict(without_each_line(values))["mmf1"]

@@ -125,8 +125,12 @@ class Phasing:
         return moving if any(moving.moves) else None
 
     def rollout(self, price: Price) -> Rollout | None:
-        """None if the parts of this price leave no room for the moves."""
-        lodging = self._lodging if any(self.moves) else None
+        """None if a plain quote's parts leave no room for the moves.
+
+        Any other price has shares of parts, whose rounding says little of the cages that its order
+        will take. The moves were planned for parts that had room, and the order keeps that room.
+        """
+        lodging = self._lodging if any(self.moves) and price.catalogue.is_plain else None
         if lodging and not lodging.has_room(price, self.schedule.home):
             return None
         orders = orders_of(price, self.moves, self._campaign)
