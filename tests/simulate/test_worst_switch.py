@@ -11,8 +11,10 @@ from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.damage import with_switches_down
 from fabricsearch.simulate.result import Rivals, is_sound
 from tests.fabric.campaigns import cable_list
+from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import HARDWARE, PACKED, plain, random_trials, trials_of
 from tests.simulate.test_tenants import DENSE, mix, read
+from validation.fine.cases import small_campaign
 from validation.screen.bounds import scores_of
 from validation.screen.cases import random_case
 
@@ -117,3 +119,34 @@ def test_a_sprayed_failure_is_its_outage_where_it_takes_a_widest_trunk():
         trials.outage([name], "final").slowdown or 0 for name in trials.names[graph.gpus :]
     )
     assert scores(trials, "final").failure_slowdown == pytest.approx(slowdown, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "later", ["final", pytest.param("fine", marks=open_bug("final-misses-the-worst-sprayed-spine"))]
+)
+def test_two_sprayed_spines_that_tie_in_the_screen_are_both_failed(later):
+    """Each word has a leaf's cables to the four spines. Traffic can be steered round the first."""
+    planes = (
+        "2410 4112 4222 4210 4202 1420 4422 2224 4204",
+        "1411 4104 1414 4224 1112 1420 2410 1421 1220",
+    )
+    rows = ["a,b,gbps,quantity"]
+    for plane, words in enumerate(planes):
+        rows += [f"gpu{gpu},l{plane}x{gpu // 4},200,1" for gpu in range(36)]
+        for leaf, word in enumerate(words.split()):
+            rows += [f"l{plane}x{leaf},s{at},200,{n}" for at, n in enumerate(word) if n != "0"]
+    job = {"model": {"layers": 12, "hidden": 1024, "seq_len": 2048}, "parallel": {"tp": 4}}
+    cluster = {
+        "gpus_per_server": 4,
+        "port_pairing": "best",
+        "scattered_share": 0,
+        "drained_share": 0,
+    }
+    campaign = small_campaign(36, job | {"global_batch": 72}, 128, "spray", **cluster)
+    trials = Trials(campaign, CableList("\n".join(rows)))
+    screened_s, final_s = (
+        [trials.outage([name], stage).workloads["job"].step_s for name in ("s0", "s1")]
+        for stage in ("screen", "final")
+    )
+    assert screened_s[0] == pytest.approx(screened_s[1]) and final_s[1] > 1.1 * final_s[0]
+    assert scores(trials, later).workloads["job"].failure_s == pytest.approx(final_s[1], rel=0.01)

@@ -4,6 +4,9 @@ The screen may rank two failures wrongly, and a front collects the wirings on wh
 every switch is a suspect that the screen puts close to the worst, and that is not like another.
 It errs most on small fabrics, where a switch serves several stages. There none need be close.
 A tenant's suspects include the switches that move its neighbours' traffic.
+
+On an uneven sprayed wiring, the final stage may steer round one of two failures that tie in the
+screen and not round the other. So there two switches are alike only if they have the same links.
 """
 
 from collections.abc import Sequence
@@ -14,7 +17,11 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.simulate.confirming import confirmed
-from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.fine.routes.evenness import is_even
+from fabricsearch.simulate.fine.routes.paths import shortest_paths
+from fabricsearch.simulate.routing.fabric import Fabric
+from fabricsearch.simulate.routing.keys import Keys, keys_of, numbered, scrambled
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.crowding import Crowding
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
@@ -52,10 +59,20 @@ def all_suspects(
         for index, one, own in zip(mix, fitted, crowded, strict=True):
             worst = [each.node for n in (index, *mix) for each in tried[n][:1]]
             crowds[index] = _Crowd(one, own, worst)
+    links = _uneven_links(screen.fabric) if placed.campaign.routing == "spray" else None
     return [
-        _suspects(screen, cut_off, job, own, crowds.get(index)) if own else []
+        _suspects(screen, cut_off, job, own, crowds.get(index), links) if own else []
         for index, (job, own) in enumerate(zip(jobs, failures, strict=True))
     ]
+
+
+def _uneven_links(fabric: Fabric) -> Keys | None:
+    """For each node a key of its links to other switches, or None if the wiring is even."""
+    network = fabric.network
+    if not fabric.forwarding and is_even(shortest_paths(network, weighs=True), NONE):
+        return None
+    edges = scrambled(keys_of(network.head, network.gbps, network.links))
+    return np.diff(np.append(np.uint64(0), edges.cumsum())[network.first])
 
 
 class _Crowd(NamedTuple):
@@ -74,6 +91,7 @@ def _suspects(
     job: ScreenedJob,
     failures: Sequence[Failure],
     crowd: _Crowd | None,
+    links: Keys | None,
 ) -> list[int]:
     """The grounds for suspicion take turns, so the first few have some of each."""
     nodes = screen.fabric.node_of[cut_off == 0]
@@ -86,6 +104,8 @@ def _suspects(
     # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
     first = _unlike(screen, job, first_leaves, sure + close)
     grounds = [sure, first, _next_leaves(screen, cut_off, job), close[::2], close[1::2]]
+    if links is not None:
+        grounds.append(_unlike(screen, job, nodes, sure + close, is_rough, links)[:_MOST_UNLIKE])
     if crowd:
         if is_large:
             nodes = _close(crowd.crowding.healthy_s, crowd.failures)
@@ -120,18 +140,28 @@ def _next_leaves(screen: Screen, cut_off: Integers, job: ScreenedJob) -> list[in
 
 
 def _unlike(
-    screen: Screen, job: ScreenedJob, nodes: Indices, preferred: list[int], roughly: bool = False
+    screen: Screen,
+    job: ScreenedJob,
+    nodes: Indices,
+    preferred: list[int],
+    roughly: bool = False,
+    links: Keys | None = None,
 ) -> list[int]:
     """One of each set of switches without which the job has the same paces. The worst are first.
 
-    `roughly`, a set need only slow the same stages' parts in the same loads.
+    `roughly`, a set need only slow the same stages' parts in the same loads. Given each node's
+    `links`, it must also have the same.
     """
     if not job.loads or not len(nodes):
         return []
     nodes, each = np.sort(nodes), np.arange(len(nodes), dtype=np.int32)
     paces = screen.paces_without(nodes, dict.fromkeys(job.loads, each))
     table = job.table(paces.__getitem__, len(nodes))
-    kinds = table > _SLOWED * job.table(screen.pace, 1) if roughly else table.astype(np.float32)
+    kinds: np.ndarray = table.astype(np.float32)
+    if roughly:
+        kinds = table > _SLOWED * job.table(screen.pace, 1)
+    if links is not None:
+        kinds = np.column_stack([numbered(links[nodes]).number, kinds])
     return _one_of_each(nodes, kinds, job.steps_of(table), preferred)
 
 
