@@ -1,6 +1,6 @@
 # An ordered wiring kept its price's failure rates, optics and phases' power
 
-Kind: a wrong answer. Status: fixed.
+Kind: a wrong answer. Status: fixed, but for the picks of campaigns that 0.8.0 scored.
 
 Found by a model acting as a tester of 0.8.0, as two bugs. A table of phases said 5.5 and 7.7 kW, where the racks drew 7,728 and 9,872 W. A pick's switches were counted as 0.24 failures a year, where those of its order fail 1.60 times.
 
