@@ -64,9 +64,16 @@ So those two take 50 to 90% longer at these small budgets, and a plain quote no 
 A new quote, a future and a capped copy order all their re-checked floors again. `audit`, and so `archive`, recounts each order, now on every core.
 Summaries keep every order, so an archived campaign with modules leaves about 4 kB for each.
 
+## The check
+
+`python -m validation.quotes.fronts` searches random quotes that mix every feature, orders every re-checked wiring afresh, and compares that front with the one returned. It reads the service, the service after archiving, and the archive's file, and audits the campaign.
+The aim was 300 quotes. At about a minute each there was time for 23, with seeds 810000 to 810022 and 30 evaluations, and all were exact. Seven ran on a cluster of one node and the rest on the embedded service. Three were also searched by `run`.
+In 3 of the 16 for which it was noted, the front by prices had other members.
+
 ## Wrong guesses
 
 - I took a plain price's figures to be its order's. With parts' own failure rates they differed, since the order gave the optics in hosts a rate of their own. That would have sent plain quotes down the slow path. A test of `is_as_priced` found it.
 - I raised a question's limit on orders by the number of all re-checks, which lifted it for plain quotes too. Only floors count now.
 - The audit draws the search's front again to check its checkpoints, and at first still did so by prices. It would have failed every long campaign with modules while that ran.
+- A key named the last result of its wiring. Now that is often its order, which has no scores, so `explain` fell back on the screen's. A tester of the fix found it.
 - I overlooked that a floor also makes a search [give wirings up](bugs/floor-makes-a-search-give-up.md). The simulation found that as soon as its prices were floors.

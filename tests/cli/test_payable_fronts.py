@@ -124,3 +124,11 @@ def test_archiving_keeps_every_pick_and_every_finalist(service, served, command,
     assert json.loads(command("front", own.id, "--json").out)["members"] == [
         json.loads(msgspec.json.encode(member)) for member in members
     ]
+
+
+def test_a_key_names_its_scores_though_its_order_was_saved_later(campaign):
+    last = {each.key: each.stage for each in campaign.results("all")}
+    unordered = [key for key, stage in last.items() if stage in ("bound", "screen")][:2]
+    assert all(map(campaign.save_order, unordered))
+    keys = [key for key, stage in last.items() if stage == "order"] + unordered
+    assert keys and all(campaign.named(key).step_time_s for key in keys)

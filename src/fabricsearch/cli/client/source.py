@@ -520,7 +520,9 @@ class Source(ABC):
         """
         found: dict[str, Result] = {}
         for results in self._likeliest_first():
-            found = {r.key: r for r in results if r.key.startswith(start)} | found
+            alike = (result for result in results if result.key.startswith(start))
+            orders_first = sorted(alike, key=lambda result: result.stage != "order")
+            found = {result.key: result for result in orders_first} | found  # Scores replace those.
             if found and len(start) == _WHOLE_KEY:
                 break
         if len(found) > 1:
