@@ -73,7 +73,7 @@ def firmness_section(
             f"The pick has changed from {answer.earlier_pick[:KEY_DIGITS]}, since this what-if "
             "found a wiring that is better today too.",
         )
-    if "max_order" in answer.question and FUTURE_MARK in answer.today.campaign:
+    if answer.question.keys() & {"max_order", "max_watts"} and FUTURE_MARK in answer.today.campaign:
         sentences.append(
             "Their parts were chosen under the cap. Export them from the copy that `shortlist` "
             "names for the same options."

@@ -146,6 +146,12 @@ def test_a_run_keeps_its_capped_copy_as_an_archive(command, tmp_path):
     most = int((free := Saved(run).pick().pick).order_cost) - SAVING
     which = run, "recommended", "--max-order", most
     assert command("export", *which, "--format", "bom", "--out", out).status == 0
+    assert (
+        command(
+            "export", run, run / "recommended", *which[2:], "--format", "bom", "--out", out
+        ).status
+        == 0
+    )
     (run / "store.sqlite").unlink()
     answer = Saved(run).pick(max_order=most)
     assert answer.settled and answer.capped_copy == str(run / f"max-order-{most}.zip")

@@ -164,6 +164,13 @@ def test_a_pick_that_only_a_capped_copy_has_is_saved_in_the_campaign(service):
     assert answer.pick.key == better.key == campaign.pick(min_resilience=0).pick.key
 
 
+def test_a_new_cap_leaves_the_futures_of_a_current_copy(service):
+    campaign, most = finished(service, 1)
+    copy = service.client.campaign(campaign.pick(max_order=most).capped_copy)
+    future = service.client.campaign(copy.whatif(FASTER).futures[0].campaign)
+    assert campaign.pick(max_order=most - 100).settled and not future.status().archived
+
+
 def test_asking_again_gives_what_a_first_request_would(service):
     def gist(answer):
         assert answer.settled

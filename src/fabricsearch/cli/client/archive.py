@@ -76,7 +76,9 @@ def _add_future(archive: zipfile.ZipFile, source: Source, future: Source) -> Non
     is_a_copy = is_copy_of(source.input(), future.input())
     exactly = Question.read(**{k: f"{Decimal(repr(v)):e}" for k, v in caps.limits().items()})
     if is_a_copy and any(caps) and source.standing(exactly).campaign == status.id:
-        more[COPY_OF] = basis_in(source).of_copy(caps).encode()
+        digests = basis_in(source).of_copies(exactly.filters, caps)
+        is_of_0_8_0 = future.front().simulator == "fine-7"
+        more[COPY_OF] = digests[-1 if is_of_0_8_0 else 0].encode()
         usual = CAPPED.format(as_shown(caps.max_order))
         name = name if caps.max_watts or usual in archive.namelist() else usual
     write_zip(future, status, data := io.BytesIO(), **more)

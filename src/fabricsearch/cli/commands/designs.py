@@ -170,6 +170,7 @@ def export(
     from msgspec.structs import replace
 
     from fabricsearch.cli.destination import write_export
+    from fabricsearch.decision.capping import capped, is_capping, is_copy_of
     from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.prose import text
@@ -190,6 +191,9 @@ def export(
         holder, result, settled = saved
         if source and source.has_as_copy(holder):
             planned, source = holder.input(), holder
+        elif is_capping(planned, question.filters):  # The role is another source's.
+            is_alike = is_copy_of(planned, holder.input())
+            planned = holder.input() if is_alike else capped(planned, question.filters)
         quote, wanted, own = priced_as_saved(design, planned, source, holder, result)
         own = own and holder.as_ordered(own)
         has_run = holder is source and result.outcome == "scored"

@@ -12,7 +12,7 @@ import msgspec
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.futures.basis import Basis, basis_of
-from fabricsearch.decision.records import Status
+from fabricsearch.decision.records import FUTURE_MARK, Status
 from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.server.api.call import Call
 from fabricsearch.service.server.api.proposals import marked_results
@@ -109,7 +109,9 @@ async def clear_outdated(call: Call) -> None:
     _, basis = await state_of(call)
     for future in reversed(futures):
         with contextlib.suppress(Conflict, Damaged, NotFound, StoreFull, Unavailable):
-            if basis.is_of(await campaigns.digest_of(future)):
+            # A future's own futures share its fate.
+            own = future.removeprefix(call.id + FUTURE_MARK).partition(FUTURE_MARK)[0]
+            if basis.is_of(await campaigns.digest_of(call.id + FUTURE_MARK + own)):
                 continue
             status = await campaigns.cancel(None, future)
             if not status.all_saved["order"]:
