@@ -98,3 +98,27 @@ def test_a_mistake_names_its_line(text, message):
 def test_a_future_is_named_by_its_file_unless_it_has_a_name_of_its_own():
     assert future("name: wide").name == "wide"
     assert future(TODAY, source="plans/a\x1b.yaml").name == "a"
+
+
+@pytest.mark.parametrize(
+    ("cluster", "gpu"),
+    [
+        ({"gpu": "gb200", "servers_per_rack": 2, "switch_space_u": 8}, "gb300"),
+        ({"gpu": "gb200", "gpus_per_server": 36}, "gb300"),
+        ({"gpu": "h100", "gpus_per_server": 4}, "b200"),
+    ],
+    ids=str,
+)
+def test_a_new_gpu_keeps_the_servers_and_the_floor_that_were_stated(cluster, gpu):
+    today = edited(FILE, {"cluster": cluster})
+    by_hand = read(edited(today, {"cluster": {"gpu": gpu}}))
+    assert future({"cluster": {"gpu": gpu}}, read(today)).cluster == by_hand.cluster
+
+
+def test_a_preset_that_is_named_again_keeps_what_was_stated_beside_it():
+    def with_model(**fields):
+        return FILE | {"workloads": [OTHER | {"model": {"preset": "llama3-70b"} | fields}]}
+
+    change = {"workloads": [{"name": "other", "model": {"preset": "llama3-70b", "layers": 40}}]}
+    ours = future(change, read(with_model(seq_len=2048)))
+    assert ours.workloads == read(with_model(seq_len=2048, layers=40)).workloads

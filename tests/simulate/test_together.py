@@ -6,6 +6,7 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.simulate.fine import tenants
@@ -122,3 +123,20 @@ def test_the_year_s_stops_count_every_tenant(seed):
 def test_the_screen_is_near_the_final_slowdown_of_scattered_tenants():
     screen, final = zip(*slowdowns(20), strict=True)
     assert screen == pytest.approx(final, rel=0.15)
+
+
+@pytest.mark.parametrize("layouts", [[{"tp": 8, "pp": 4}, {"tp": 4}], [{"tp": 8}, {"tp": 4}]])
+def test_equal_tenants_that_list_layouts_keep_their_size_in_a_phase_that_holds_them(layouts):
+    job = DENSE | {"gpus": 32, "parallel": layouts, "global_batch": 64}
+    cluster = {"gpus": 128, "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}]}
+    first, _ = phase_campaigns(read(job, mix("dense", "dense"), cluster=cluster))
+    assert [each.gpus for each in jobs_of(first)] == [32, 64]
+
+
+@open_bug("equal-tenants-take-the-slowest-s-step")
+def test_two_equal_tenants_each_have_their_own_step():
+    """The first is under one leaf, and the second crosses the trunk."""
+    links = [(f"gpu{g}", f"leaf{int(g >= 24)}", 1) for g in range(64)] + [("leaf0", "leaf1", 1)]
+    jobs = [DENSE | {"name": name, "gpus": 16, "parallel": {}, "global_batch": 16} for name in "ab"]
+    steps = scores(trials_of(links, *jobs, mix("a", "b")), "fine").workloads
+    assert steps["mix: a"].packed_s < 0.99 * steps["mix: b"].packed_s

@@ -33,6 +33,8 @@ from fabricsearch.campaign.workload import Workload
 _NAME_LENGTH = 80
 _NAMED_LISTS = "workloads", "offers", *PART_LISTS
 _RATES = "gpu_tflops", "attention_tflops"
+_OF_A_GPU = "gpu_tflops", "gpu_memory_gb", "scale_up_gbps", "host_gbps"
+"""A new GPU replaces these. The servers and the floor that were stated stay."""
 _NEVER_CHANGED = "search", "calibration", "derived"
 
 
@@ -56,11 +58,12 @@ class _Changes(Document):
             return new if is_replaced and new else self._merged_list(old, new, path)
         if not (isinstance(old, dict) and isinstance(new, dict)) or name == "ports":
             return new
-        if name == "model" and (new.get("preset") or new.get("config")):
+        preset = str(new.get("preset") or old.get("preset")).lower()
+        if name == "model" and (new.get("config") or preset != str(old.get("preset")).lower()):
             return new
         gpu = str(new.get("gpu")).lower()
         if name == "cluster" and gpu in GPUS and gpu != old["gpu"]:
-            old = old | dict.fromkeys(("gpu_memory_gb", *GPUS[gpu]))
+            old = old | dict.fromkeys(_OF_A_GPU)
         merged = {key: self.laid_over(old.get(key), own, (*path, key)) for key, own in new.items()}
         return old | merged
 

@@ -294,7 +294,8 @@ class Workload(BaseWorkload):
 
     def alone_in(self, layout: Parallel) -> Self:
         """The job as it would be if it listed only this one of its layouts."""
-        return self.varied(parallel=layout).with_derived(gpus=self.gpus, model=self.model)
+        derived = {"gpus": self.gpus, "copies": self.copies, "model": self.model}
+        return self.varied(parallel=layout).with_derived(**derived)
 
     @property
     def rivals(self) -> tuple[Parallel, ...]:

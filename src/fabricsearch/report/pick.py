@@ -46,7 +46,7 @@ def cautions(overview: Overview) -> list[str]:
     """What to know before ordering any pick."""
     status = overview.status
     notes = outdated_notes(overview.front.simulator) or missing_notes(status)
-    notes += memory_notes(overview.campaign)
+    notes += memory_notes(overview.campaign, bool(outdated_notes(overview.front.simulator)))
     notes += lenient_notes(overview.campaign) + archived_notes(status, overview.every_result)
     return [*notes, status.message] if status.message and not status.active else notes
 

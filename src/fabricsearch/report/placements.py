@@ -6,6 +6,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.layouts import in_words
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.result import Result
@@ -64,7 +65,10 @@ def placement_section(result: Result, campaign: Campaign) -> Section:
     ]
     table = Table(["Step", *result.workloads], rows)
     opening = f"By {result.stage} scores. {weights_sentence(cluster)}"
-    notes = *pick_notes(result, campaign), *memory_notes(campaign)
+    notes = (
+        *pick_notes(result, campaign),
+        *memory_notes(campaign, bool(outdated_notes(result.simulator))),
+    )
     return Section("Placements", [opening, *notes], table)
 
 

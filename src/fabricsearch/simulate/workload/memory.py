@@ -109,9 +109,13 @@ def left_out(campaign: Campaign) -> set[tuple[str, Parallel]]:
     return found
 
 
-def memory_notes(campaign: Campaign) -> list[str]:
-    """A warning for each layout that would not fit, if the GPUs' memory is known."""
-    notes, most_gb, unfit = list[str](), campaign.cluster.memory_gb or 0, left_out(campaign)
+def memory_notes(campaign: Campaign, is_old: bool = False) -> list[str]:
+    """Warn of each layout that would not fit, if the GPUs' memory is known.
+
+    An older simulator left none out, so its scores may rest on such a layout.
+    """
+    notes, most_gb = list[str](), campaign.cluster.memory_gb or 0
+    unfit = () if is_old else left_out(campaign)
     for job in (each for each in campaign.workloads if most_gb and isinstance(each, Workload)):
         for own in job.in_each_layout():
             if (own_gb := needed_gb(campaign, own)) <= most_gb:
