@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from fabricsearch.cli.arguments import open_source
+from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.local import run
 from fabricsearch.cli.local.folder import claim, locked
 from fabricsearch.cli.local.service import local_service
@@ -51,7 +52,7 @@ def test_a_killed_extension_says_so_and_its_old_store_is_refused(here, command):
 
 @pytest.mark.parametrize("is_a_key", [False, True])
 def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeypatch, is_a_key):
-    cables, create = vendor_cable_list(here / "vendor.csv"), run.atomic_file
+    cables, create = vendor_cable_list(here / "vendor.csv"), run.atomic_path
     line = (
         "score",
         "out",
@@ -61,11 +62,11 @@ def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeyp
 
     def fail_at_the_results(path):
         if path.name == "results.jsonl":
-            raise OSError("No space left on device")
+            raise Failure("interrupted")  # A full disk is in test_destinations.py.
         return create(path)
 
     with monkeypatch.context() as patch:
-        patch.setattr(run, "atomic_file", fail_at_the_results)
+        patch.setattr(run, "atomic_path", fail_at_the_results)
         assert command(*line).status == 1
     assert json.loads(Path("out/status.json").read_text())["state"] == "running"
     shutil.copytree("out", "only-read")
