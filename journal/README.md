@@ -4,6 +4,174 @@ Each page in this folder records one design decision, with its figures and what 
 looked into: how it was found, how it showed, its cause, the fix, the test and the cost. The project's README lists [those that are open](../README.md#known-issues).
 The reviews, second readings and independent checks that these pages mention were made by language models.
 
+## The decisions of 0.9.0
+
+- [A cap stays a future, and does not become a parameter of an order](capped-copy-stays.md)
+- [A campaign and its futures are one unit](life-of-futures.md)
+- [A list of layouts in which none is special](no-special-layout.md)
+- [Giving each wiring one cost, the one that is paid](one-cost-a-wiring.md)
+- [One model of a failure](one-failure.md)
+- [Picks and fronts, held against scoring every wiring](picks-by-brute-force.md)
+- [Spraying by the loads](spraying-by-the-loads.md)
+- [What counts as a standby](what-counts-as-a-standby.md)
+
+## Bugs of 0.9.0
+
+### Open bugs in 0.9.0
+
+- [An order of over 640 KiB is saved without its layout](bugs/a-large-order-loses-its-layout.md)
+- [The year's stops leave out a plane's only trunk, for jobs with no failover](bugs/a-planes-only-trunk-stops-no-job.md)
+- [A wiring that only just fits its site is refused](bugs/a-site-that-only-just-fits-is-refused.md)
+- [Equal tenants of a mix all get the slowest one's step](bugs/equal-tenants-take-the-slowest-s-step.md)
+- [A future's short search can miss a wiring that is good only there](bugs/future-s-search-is-short.md)
+- [An undivided search gives its islands 7% of its first thousand proposals](bugs/islands-get-less-than-their-share.md)
+- [A long catalogue holds the breeder in its first step for minutes](bugs/long-catalogue-never-starts.md)
+- [Luck in fine scores pushes good wirings off the front](bugs/luck-pushes-wirings-off-the-front.md)
+- [The estimate of memory is too high for software that is leaner than stock Megatron-Core](bugs/memory-is-overstated-for-leaner-software.md)
+- [Where one switch is a whole plane of three or more, scores and outages differ](bugs/one-switch-as-a-whole-plane.md)
+- [The race makes about twice the re-checks that the waves did](bugs/race-doubles-the-re-checks.md)
+- [The screen misjudges what neighbours cost a tenant on a thin fabric](bugs/screen-misjudges-tenants.md)
+- [The screen waits too long for the stage with the unluckiest hashes](bugs/screen-overrates-unlucky-hashes.md)
+- [The screen's short cuts for scattered jobs miss their tolerances](bugs/shared-rounds-differ-from-true-shuffles.md)
+- [Some orders are dearer than those of 0.7.0](bugs/some-orders-are-dearer-than-0-7-0-s.md)
+- [A screen that is dropped at a budget's end can be computed again with no fault](bugs/surplus-screens-are-made-again.md)
+- [Uneven experts put too much on shared links](bugs/uneven-experts-overload-shared-links.md)
+
+### Lost data and leaks in 0.9.0
+
+- [A database's backup replaced the last copy of lost commits](bugs/a-backup-replaced-the-last-copy-of-lost-commits.md)
+- [A PostgreSQL primary on an old disk served, and a standby that had diverged counted as a copy](bugs/a-primary-on-an-old-disk-served.md)
+- [An archive lacked its campaign's capped picks and futures](bugs/archive-loses-the-capped-pick.md)
+- [Archiving a campaign of 0.8.0 dropped fields from its input](bugs/archive-strips-the-input.md)
+- [A backup during `pg_restore` was empty, and replaced the good file](bugs/backup-during-pg-restore-is-empty.md)
+- [The first backup after an upgrade replaced 0.8.0's, which was the only way back](bugs/backup-replaces-0.8.0-s-way-back.md)
+- [An old primary's disk passed, though the standby that had the commits was up](bugs/old-disk-passes-a-reachable-witness.md)
+- [A refused deletion had already deleted the futures](bugs/refused-delete-drops-futures.md)
+- [`--storage replicated` also waived `fsync`](bugs/replicated-storage-waived-fsync.md)
+- [Files without prices told a vendor the buyer's cap](bugs/unpriced-files-name-the-cap.md)
+- [Viewers' tokens outlasted the team's token that made them](bugs/viewers-outlasted-their-maker.md)
+- [`whatif` wrote its answer over the user's own future](bugs/whatif-overwrites-its-input.md)
+
+### Wrong answers in 0.9.0
+
+- [16-bit gradients lost their FP32 copy](bugs/16-bit-gradients-lost-their-fp32-copy.md)
+- [A losing vendor's cut was taken off the parts that all offers share](bugs/a-cut-was-taken-off-shared-parts.md)
+- [A flap's timeout ignored its retry timer](bugs/a-flaps-timeout-ignored-its-retry-timer.md)
+- [A future kept today's defaults, fitted rates and derived layouts](bugs/a-future-kept-todays-defaults.md)
+- [Under DeepEP, a hot expert sent a token twice to its server](bugs/a-hot-expert-sent-a-token-twice.md)
+- [A layout that cannot fit in memory won, and `evaluate` did not say so](bugs/a-layout-that-cannot-fit-won.md)
+- [In an earlier phase, a layout was not charged for the GPUs that it leaves idle](bugs/a-layout-was-not-charged-for-idle-gpus-in-a-phase.md)
+- [A solver's lack of memory, or its bug, made a wiring unbuildable](bugs/a-solver-s-fault-became-a-verdict.md)
+- [The future with wider expert groups assumed that all their traffic is hidden](bugs/a-usual-future-guessed-the-software.md)
+- [Archiving dropped wirings that were the pick of a question](bugs/archive-drops-possible-picks.md)
+- [The archive of a campaign of 0.8.0 forgot its capped pick](bugs/archive-forgets-an-old-capped-pick.md)
+- [`audit` said that it had recounted the orders of 0.8.0, and skipped them all](bugs/audit-skips-old-orders.md)
+- [`parallel: auto` listed layouts that Megatron-Core refuses](bugs/auto-listed-layouts-that-megatron-refuses.md)
+- [A cap that was typed as shown dropped its wiring](bugs/cap-as-shown-drops-its-wiring.md)
+- [A capped copy dropped a wiring that keeps the cap by moving fewer cables](bugs/capped-copy-drops-unmoved-wiring.md)
+- [Under a cap, a bid that wins with 2% off was called too slow at any price](bugs/capped-copy-hides-the-winning-cut.md)
+- [The terms that a fine score takes from the screen can together be over 0.3% off](bugs/carried-errors-pass-their-aim.md)
+- [The Python client billed a capped what-if's safest wiring over the cap](bugs/client-bills-over-the-cap.md)
+- [A phase's cost was called its order, and a floor stood above the sum to pay](bugs/costs-were-labelled-as-orders.md)
+- [`GET whatif` of a deleted campaign gave 200](bugs/deleted-campaign-answers-what-if.md)
+- [`diff --max-order` compared the capped copy](bugs/diff-compares-the-capped-copy.md)
+- [An offer that has run dry keeps its campaign from settling](bugs/dry-offer-never-settles.md)
+- [Equal tenants of a mix straddled servers](bugs/equal-tenants-share-servers.md)
+- [Experts' memory was divided by `tp` where nothing shards them](bugs/experts-memory-was-divided-by-tp.md)
+- [`export out out/recommended` passed the cap](bugs/export-by-a-folder-s-role-passes-the-cap.md)
+- [A vendor's list with crossed planes was exported as crossed, and scored as swapped](bugs/export-keeps-crossed-ports.md)
+- [A vendor's list was exported with cables in ports that the ordered switch lacks](bugs/export-names-ports-the-switch-lacks.md)
+- [Under `spray`, a score's failed switch and its outage weigh trunks differently](bugs/failed-switch-keeps-its-spray-weights.md)
+- [The final stage never failed the switch that drives a neighbour onto a tenant's links](bugs/final-misses-a-tenants-worst-switch.md)
+- [A final score could miss the worst spine of an uneven, sprayed wiring](bugs/final-misses-the-worst-sprayed-spine.md)
+- [The fine stage overruled its own run of a failure](bugs/fine-keeps-a-harsh-failure.md)
+- [Once orders were saved, a front listed beaten wirings and left out unbeaten ones](bugs/front-lists-dominated-wirings.md)
+- [A future reset stated fields that its file did not change](bugs/future-resets-what-it-does-not-change.md)
+- [A future's own GPU price was ignored if it was the campaign's](bugs/future-s-price-is-ignored.md)
+- [A half-made capped copy settled a wrong pick](bugs/half-made-copy-answers.md)
+- [`import` proposed that a GPU has both of its ports in one plane](bugs/import-pairs-ports-against-their-names.md)
+- [An outage let a job of one server run on GPUs that were down](bugs/job-runs-in-a-dead-rack.md)
+- [A step's last bit makes a dearer equal the fastest](bugs/last-bit-makes-the-fastest.md)
+- [A leftover `max-order-N.zip` answered for another campaign](bugs/leftover-copy-answers.md)
+- [A mix of n unlike tenants showed one n-th of the year's stops](bugs/mix-hides-stops.md)
+- [The NetBox export gave Ethernet interfaces to switches that were scored as InfiniBand](bugs/netbox-calls-infiniband-ethernet.md)
+- [The NetBox export called single-mode fibre multimode](bugs/netbox-guesses-the-medium.md)
+- [A campaign of 0.7.0 lost its meaning if its offers' NICs differed](bugs/offers-with-unlike-nics-were-not-migrated.md)
+- [The offline report misstated its what-if, and a capped pick](bugs/offline-report-misstates-its-question.md)
+- [After an upgrade, an archived campaign still answered `settled: true`](bugs/old-archive-says-settled.md)
+- [A run of 0.8.0 was told that the layout of its pick "is left out"](bugs/old-run-is-told-its-layout-is-left-out.md)
+- [`evaluate` and `front.csv` gave a wiring its floor, though its order was saved](bugs/one-wiring-has-two-costs.md)
+- ["You can order this" stands beside a verdict that is not `settled`](bugs/order-advised-beside-an-open-verdict.md)
+- [An ordered wiring kept its price's failure rates, optics and phases' power](bugs/orders-leave-the-prices-parts.md)
+- [An outage cut no GPU off where ports that pair by position had no pair left](bugs/outage-ignores-port-pairs.md)
+- [An outage made a dead leaf milder than one of its cables](bugs/outage-spreads-a-dead-port.md)
+- [An open page never showed a what-if that was made elsewhere](bugs/page-misses-another-s-what-if.md)
+- [The page tried the futures at its previous question](bugs/page-tries-futures-at-another-question.md)
+- [An outage let a job with no failover carry on after a plane lost its spines](bugs/parted-plane-needs-no-restart.md)
+- [`check` crashed on a phased mix of equal jobs that list layouts](bugs/phased-mix-forgets-its-copies.md)
+- [`--max-watts` went by the price's parts, and so missed wirings that keep it](bugs/power-filter-goes-by-the-price.md)
+- [A new cap cleared away the futures of a current copy](bugs/question-clears-a-copy-s-futures.md)
+- [A repeated what-if ignored what had come since](bugs/repeated-what-if-is-stale.md)
+- [The safest wiring would not do in a future](bugs/safest-will-not-do.md)
+- [A wiring whose screen ties with a cheaper one is never re-checked](bugs/screen-tie-hides-the-best.md)
+- [A sharded job's memory lacked the layers that it has gathered](bugs/sharded-memory-lacked-the-gathered-layers.md)
+- [Signing out dropped the question of another team's link](bugs/sign-out-drops-a-link-s-question.md)
+- [A planner ranks its finalists without their dead links](bugs/supposed-finalists-stay-in-the-cache.md)
+- [A tenant's run ended before its slower neighbour had begun to send](bugs/tenant-ends-before-its-neighbour-sends.md)
+- [The first of a job's layouts stood for all of them](bugs/the-first-layout-stood-for-all.md)
+- [The stress test credited the other routing with resilience that it does not give](bugs/the-stress-test-forgot-the-other-layouts.md)
+- [An order bought two copper cables for one cage, and a splitter cable could not be quoted](bugs/two-cables-in-one-cage.md)
+- [Wirings with no order filled half of the front, and hid those that can be bought](bugs/unbuyable-wirings-hold-the-front.md)
+- [The report for a vendor could have no wirings, and said nothing of it](bugs/unpriced-report-is-empty.md)
+- [After an upgrade, a capped question ignored its copy](bugs/upgrade-forgets-the-capped-pick.md)
+- [A vendor's list was exported with one splitter's plug in two cages](bugs/vendor-s-ports-tear-a-splitter.md)
+- [A proposal was said to be beaten, for less money, by a wiring that cannot be ordered](bugs/verdict-names-an-unbuyable-wiring.md)
+- [A what-if on a cancelled campaign never settled](bugs/what-if-of-a-cancelled-campaign.md)
+- [A what-if under a cap on power did not name its copy](bugs/what-if-under-max-watts-hides-its-copy.md)
+- [Screen and fine scores gave half of the slowdown that a dead spine causes](bugs/worst-switch-is-half-an-outage.md)
+
+### Hangs and crashes in 0.9.0
+
+- [Publishing the database stopped every write, while `/readyz` stayed 200](bugs/a-publication-stopped-all-writes.md)
+- [A server forgot a worker that had two links to it](bugs/a-server-forgot-a-worker-with-two-links.md)
+- [A server that started before its database exited with 2](bugs/a-server-gave-up-on-a-late-database.md)
+- [A server that vanished in a commit stopped all writes](bugs/a-vanished-server-held-the-head-s-lock.md)
+- [A full database would have taken every server out of the chart's Service](bugs/full-database-unreadies-every-server.md)
+- [A cluster that was restored into a full store shut its own nodes out](bugs/full-restored-store-shuts-nodes-out.md)
+- [A worker with `--idle-exit-s` stayed for as long as its cluster had no quorum](bugs/idle-worker-stays-without-a-quorum.md)
+- [A slow leader handed the lead to a node that a follower could not hear](bugs/leader-yields-to-a-node-that-reaches-fewer.md)
+- [On a slow database, many readers stopped a server](bugs/quick-reads-made-a-slow-barrier-fail-for-ever.md)
+- [The chart could not upgrade](bugs/the-chart-could-not-upgrade.md)
+- [Workers ignored a database that had gone back](bugs/workers-ignored-a-restored-database.md)
+
+### Other bugs in 0.9.0
+
+- [A database that could not write answered no reads](bugs/a-database-that-could-not-write-stopped-reads.md)
+- [A long dump or a stalled backup slowed every call, without bound](bugs/a-long-dump-slowed-every-call.md)
+- [A replaced primary that was listed first blocked starts and backups](bugs/a-replaced-primary-blocked-starts-and-backups.md)
+- [A workbook's formula had 14,093 characters, where Excel takes 8,192](bugs/a-workbook-s-formula-was-too-long.md)
+- [The filter that is advised for surviving a switch keeps a pick that survives none](bugs/advice-to-survive-changes-nothing.md)
+- [An `init --store` or `restore --store` that failed could not be run again](bugs/an-interrupted-init-could-not-be-run-again.md)
+- [Why the database refused a server was public, and missing from its log](bugs/an-outage-s-reason-was-public-and-not-logged.md)
+- [After `archive`, commands could not find a finalist that the service keeps](bugs/archived-finalist-is-not-found.md)
+- [A waiting `whatif` resumed a cancelled future](bugs/cancelled-future-is-resumed.md)
+- [Extending a running campaign did not try its left-out wirings again](bugs/extension-does-not-retry-left-out.md)
+- [Resuming a campaign multiplied its limits, and the largest could not be given more time](bugs/extensions-multiply-the-limits.md)
+- [A slow wiring was given up because of a rival's floor](bugs/floor-makes-a-search-give-up.md)
+- [On a full disk, one `shortlist` made a finished run unreadable](bugs/full-disk-locks-a-finished-run.md)
+- [`import` advised `FILE@OFFER`, and then refused it](bugs/import-refuses-its-own-advice.md)
+- [A few kills of a planner failed its campaign as "damaged"](bugs/killed-planner-fails-its-campaign.md)
+- [Futures were listed as a team's campaigns](bugs/list-shows-futures.md)
+- [No command read an earlier release's run whose later `score` was interrupted](bugs/old-folder-unreadable.md)
+- [Scoring a vendor's list renamed every device in a saved order's cable list](bugs/one-key-had-two-cable-lists.md)
+- [A request for an order never woke a pool that had scaled to zero](bugs/order-never-wakes-the-pool.md)
+- [A server that refused a later release's store took requests first](bugs/refused-server-writes-first.md)
+- ["To spend more" offers a wiring that ties in time](bugs/spend-more-buys-no-speed.md)
+- [A fault run that stalled was said to have lost 9,800 results](bugs/stalled-run-reports-false-losses.md)
+- [After an upgrade, a quote that had been waiting passed on an empty front](bugs/upgrade-drops-a-waiting-quote-s-front.md)
+- [Requests that came together gave a team more than 100 viewers' tokens](bugs/viewers-passed-their-limit.md)
+- [A what-if gave no warning of a model that cannot fit](bugs/what-if-has-no-memory-warning.md)
+
 ## The decisions of 0.8.0
 
 - [Where the whole job's time goes](where-the-time-goes.md)
