@@ -64,10 +64,14 @@ def test_a_real_front_is_the_same_however_it_is_fetched(tmp_path):
             assert campaign.front("screen") == whole
             assert campaign.front("screen", whole.cursor) == whole
             assert [member for member in early.members if member not in whole.members]
-            new = http.get(f"{path}&after={early.cursor}").json()["members"]
-            assert [member["key"] for member in new] == [
-                member.key for member in whole.members if member.position > early.upto
-            ]
+            overruled_at = max(r.position for r in campaign.orders() if not r.is_as_priced)
+            cursors = {page[0].position: cursor for page, cursor in campaign.stream("all")}
+            assert early.upto < overruled_at <= whole.upto
+            for cursor, after in (early.cursor, 0), (cursors[overruled_at], overruled_at):
+                new = http.get(f"{path}&after={cursor}").json()
+                assert new["after"] == after and [member["key"] for member in new["members"]] == [
+                    member.key for member in whole.members if member.position > after
+                ]
             one, copy = f"/v1/campaigns/{campaign.id}", {"upto": whole.upto, "results": 1}
             for refusal in (
                 *(http.get(f"{path}&{name}={early.upto}") for name in ("after", "upto")),
