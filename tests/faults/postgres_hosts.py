@@ -21,7 +21,7 @@ from faults.lossy import Quality
 from faults.machines import FABRICSEARCH, Program, slow_syncs
 from faults.network import Network
 from faults.record import Fault, read_record
-from faults.rig import LAPSE_S, PATIENCE_S, Rig, Shape, StalledError
+from faults.rig import LAPSE_S, Rig, Shape, StalledError
 from faults.scenarios import STALLED_SYNC_S, hosts
 from faults.trial import run_trial, small_campaign
 from tests.store.postgres_cluster import PostgresCluster
@@ -87,7 +87,7 @@ async def cut_off_the_primary(rig):
 async def stall_the_disk(rig):
     async def slowly():
         async with slow_syncs(rig.database.family(rig.database.primary), STALLED_SYNC_S):
-            await rig.saving(3 * PATIENCE_S)  # Each of a result's calls now takes up to 12 s.
+            await rig.saving()
 
     await rig.endure("the primary's syncs take 3 s", slowly())
 

@@ -116,6 +116,12 @@ class _Speller:
         for flow in flows:
             for hop, part in flow.hops[flow.between]:
                 usual[hop] += part * flow.size_bytes
+        surplus = Counter()
+        for hop, size_bytes in sent.items():
+            surplus[hop[0]] += size_bytes - usual[hop]
+            surplus[hop[1]] -= size_bytes - usual[hop]
+        worst = max(map(abs, surplus.values()), default=0)
+        assert worst <= 1e-6 * usual.total(), "the adapted split loses or invents bytes at a switch"
         for flow in flows:
             between = flow.hops[flow.between]
             flow.hops[flow.between] = [(h, p * sent[h] / usual[h]) for h, p in between if sent[h]]

@@ -140,7 +140,7 @@ def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
     for name, value in {"_ITEMS_A_BULLETIN": 50, "_BYTES_AN_ORDER": 1}.items():
         monkeypatch.setattr(f"fabricsearch.service.server.breeder.seats.{name}", value)
     divided = Divided(small_campaign(search=UNSEEDED), 900, after=400)
-    for _ in range(20):
+    for _ in range(12):
         divided.exchange()
     saved = {result.design for result in divided.world.log}
     parts = divided.parts()

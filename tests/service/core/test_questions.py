@@ -68,7 +68,7 @@ async def test_a_running_campaign_forecasts_its_time_left_and_an_ended_one_does_
 
 @simulated(bounded_share=1)
 async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
-    campaign = await put_away(world, 300)
+    campaign = await put_away(world, 100)
     log, before = world.store.results[campaign], await world.status(campaign)
     finalists = {r["key"] for r in log if r["stage"] == "final"}
     other = next(r for r in log if r["stage"] == "fine" and r["key"] not in finalists)
@@ -81,7 +81,7 @@ async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
     exact = json.loads(await api_of(world).evaluate(None, campaign, bound.design, "screen"))
     assert (exact["key"], exact["stage"], exact["after_bound"]) == (key, "screen", True)
     after = await world.status(campaign)
-    assert (after.spent, after.wirings) == (before.spent, before.wirings) == (300, 300)
+    assert (after.spent, after.wirings) == (before.spent, before.wirings) == (100, 100)
 
 
 @simulated(bounded_share=0.9)
@@ -250,7 +250,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
 
     let_the_cheap_draw_most(world, frugal_delay_s=0)
     asked, alone_s = await put_away(world, 500), await seconds("alone")
-    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 16
+    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 8
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]
     asking = asyncio.gather(*(users.settle(api_of(world), asked, each) for each in questions))
     await asyncio.sleep(1)

@@ -20,11 +20,17 @@ def same_but_source(a, b):
     return same({**a, "source": 0}, {**b, "source": 0})
 
 
+def has_its_scores(saved, shown):
+    """No order changes these fields of a result."""
+    fields = "stage", "position", "simulator", "step_time_s", "resilience", "workloads"
+    return all(saved[name] == shown[name] for name in fields)
+
+
 def shows(history, c, line, saved, shown):
     """A challenger that a user has since proposed is listed as their own."""
     if is_priced(shown):
         if not (order := c.results.get(("order", saved["key"]))):
-            return not is_seen_to_its_end(c)
+            return has_its_scores(saved, shown) and not is_seen_to_its_end(c)
         saved = priced(saved, order)
     if same_but_source(saved, shown):
         return True

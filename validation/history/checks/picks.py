@@ -30,11 +30,16 @@ def training(c, r, price):
     return least * (1 - 1e-12), least * (1 + lost + 1e-12)
 
 
-def candidates(c, stage, position, question):
-    """Users' lists are left out, since this load does not give their counts."""
+def candidates(c, stage, position, question, is_at_position=False):
+    """Users' lists are left out, since this load does not give their counts.
+
+    A pick may go by orders that came after its position, but a standing is of exactly that prefix.
+    """
     out = {r["key"] for r in c.log if r["outcome"] != "scored" or r["design"]["kind"] == "cables"}
-    known = payable((r for r in c.upto(position, stage) if r["key"] not in out), c.log)
-    if c.known.before(math.inf) > c.complete_to:  # A floor may have an order that no client saw.
+    end = position if is_at_position else c.known.before(math.inf)
+    orders = c.upto(position) if is_at_position else c.log
+    known = payable((r for r in c.upto(position, stage) if r["key"] not in out), orders)
+    if end > c.complete_to:  # A floor may have an order that no client saw.
         known = [r for r in known if stage in ("bound", "screen") or not r.get("may_cost_more")]
     return [r for r in known if passes(r, question)]
 
@@ -92,10 +97,10 @@ def picks(history, c):
 def _owed(c, standing, question, stages, gap, only_likely=False):
     """Those of the earlier stage that could beat the best of the later, and lack its scores."""
     price, upto = question["gpu_price"], standing["upto"]
-    earlier, later = (candidates(c, stage, upto, question) for stage in stages)
+    earlier, later = (candidates(c, stage, upto, question, True) for stage in stages)
     scored = {r["key"] for r in c.upto(upto, stages[1])}
     best = min((training(c, r, price)[0] for r in later), default=math.inf)
-    fine = candidates(c, "fine", upto, {})
+    fine = candidates(c, "fine", upto, {}, True)
     fastest = min((r["step_time_s"] for r in fine), default=0) * (1 - WORTH)
     # A finalist stands in for its twins by fine scores. A tie in the screen spares no wiring.
     stand_ins = scored if stages[1] == "final" else ()
@@ -201,11 +206,12 @@ def bills(history, c):
         bill = line["got"]
         own = [r for r in c.log if r["key"] == line["key"] and r["outcome"] == "scored"]
         costs = [r["cost"] for r in own if not r.get("may_cost_more")]
+        most = math.inf if "shuffles" in c.submit["scores"] else 1.005
         history.expect(
             "bills",
             sum(Decimal(each["total"]) for each in bill["lines"]) == Decimal(bill["cost"])
             and all(math.isclose(cost, float(bill["cost"]), abs_tol=0.01) for cost in costs)
-            and all(r["cost"] <= float(bill["cost"]) + 0.01 for r in own),
+            and all(r["cost"] - 0.01 <= float(bill["cost"]) <= most * r["cost"] for r in own),
             "a bill does not add up to its wiring's cost",
             line,
         )

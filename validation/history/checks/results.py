@@ -3,7 +3,7 @@
 import math
 
 from validation.history.checks.campaign import is_running, non_dominated, overrules
-from validation.history.checks.history import is_seen_to_its_end, same
+from validation.history.checks.history import has_its_scores, is_seen_to_its_end, same
 from validation.history.record import FUTURE, may_act, ok
 
 
@@ -115,8 +115,15 @@ def fronts(history, c):
         if "cursor" in line and not front["after"] and c.sent("archive", line["t1"]):
             after = 0  # It cannot check an old cursor, so the whole front replaces the caller's.
         if c.has_floors and not exact:  # An order that no client saw may have changed it.
-            holds = len(non_dominated(members)) == len(members)
-            history.expect("exact_fronts", holds, "a member of a front is dominated", line)
+            costs = [r["cost"] for r in members]
+            holds = (
+                len(non_dominated(members)) == len(members)
+                and costs == sorted(costs)
+                and (front["campaign"], front["stage"]) == (c.id, stage)
+                and front["saved"] >= len(c.upto(upto, stage))
+                and all(has_its_scores(c.results.get((stage, r["key"]), r), r) for r in members)
+            )
+            history.expect("exact_fronts", holds, "a front is dominated or misstated", line)
             continue
         if any(overrules(r) and r["position"] > after for r in c.upto(upto, "order")):
             is_whole = not front["after"]
