@@ -12,7 +12,9 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Giving each wiring one cost, the one that is paid](one-cost-a-wiring.md)
 - [One model of a failure](one-failure.md)
 - [Picks and fronts, held against scoring every wiring](picks-by-brute-force.md)
+- [A second reading of the checks that changed in 0.9.0](second-reading-of-0.9.0.md)
 - [Spraying by the loads](spraying-by-the-loads.md)
+- [What testers tried on the way to 0.9.0, and what they left](testing-0.9.0.md)
 - [What counts as a standby](what-counts-as-a-standby.md)
 
 ## Bugs of 0.9.0

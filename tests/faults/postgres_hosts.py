@@ -60,6 +60,12 @@ async def cut_off_a_server(rig):
     await rig.endure("a server cut from the database and its peers", rig.saving(), side)
 
 
+async def cut_a_server_from_the_database(rig):
+    """It may still relay reads to its peers, so nobody must refuse."""
+    rig.network.cut(hosts([rig.dice.choice(rig.nodes)]), rig.database.hosts)
+    await rig.endure("a server cut from the database", rig.saving())
+
+
 async def lose_packets(rig):
     lossy = rig.network.degrade(rig.database.hosts, Quality(0.025, 0.02))
     await rig.endure("packets to the database take 25 ms, and 2% are lost", rig.saving())
@@ -108,7 +114,14 @@ async def roll_back_the_disk(rig):
     await rig.endure("a promotion after the old disk", rig.saving())
 
 
-FAULTS = cut_off_a_server, lose_packets, cut_off_the_primary, stall_the_disk, roll_back_the_disk
+FAULTS = (
+    cut_off_a_server,
+    cut_a_server_from_the_database,
+    lose_packets,
+    cut_off_the_primary,
+    stall_the_disk,
+    roll_back_the_disk,
+)
 
 
 def main(folder):

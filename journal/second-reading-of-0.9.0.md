@@ -1,0 +1,53 @@
+# A second reading of the checks that changed in 0.9.0
+
+A model that wrote none of the changes read every removed or changed line of the tests and checkers from 0.8.0 (5feed70e) to 8f74a331.
+The verdicts are by reading, except where a row says that it was run. No test file was deleted, and no removed xfail came with a weaker bound or another input.
+
+## The changes
+
+| Check | Verdict | Why, and what restores it |
+| --- | --- | --- |
+| `tests/faults/postgres_hosts.py` (d0731ab6), changed after failing runs | **Still looser** in one way | Two endless campaigns hide that clients cannot submit while syncs take 3 s. `docs/waits.md` now says so, but no xfail shows it. The cut from only the database had gone, though just its demand for a refusal was wrong, and is back as a fault in which nobody must refuse. Its patience of 360 s is the usual 120 s again (8f74a331). |
+| `bills` in `validation/history` (3edfae06) | Was looser, mended in 8f74a331 | A floor with no saved order could be billed at any higher amount. Outside the feature `shuffles` it is now held within 0.5%. |
+| `candidates` in `validation/history` (3edfae06), on no author's list | Was looser, mended in 8f74a331 | It priced wirings by orders saved after a standing, so it could miss one that was owed when a question was called settled. |
+| `fronts` and `shows` in `validation/history`, for a campaign with floors whose log the record has only in part | Was looser, mended in 8f74a331 | An unseen order excused not only costs, but the count, the sorting, and a member's step time and resilience. Which wirings such a front has is rightly left unchecked. |
+| The twin in `validation/fine/flows.py` (7a84e3b3) | Was looser, mended in 8f74a331 | It takes adapted loads from the product, and now asserts that no switch loses or invents bytes. Only `test_balancing` checks that the split is good. |
+| `docs/guarantees.md` | No row is weaker than in 0.8.0 | Five promise more. Since 8f74a331 it also says that a front comes whole after an overruling order, that the new clause of `complete` leaves users' wirings out, and how PostgreSQL can lose a result. |
+| Fronts at their orders' costs: `faults/checker.py`, the simulation, `test_campaigns`, `test_full_store`, `test_milestones`, `test_contenders`, `test_prefixes`, `test_fronts`, `test_agreement`, `test_saved_orders`, the old fixtures | Rightly changed | A front at prices that cannot be paid was the bug. They are as exact as before, and `faults/` and the simulation require the whole front after an overruling order. |
+| `same_scores`, `reuses`, `sound_bounds`, `test_partition`, `following`, ties in `_owed`, proposals in `shows`, the rig's `saving` | Stricter | Each excuses less. |
+| `without_unread_campaigns` (705af564) | Equal | It acts only on a stalled run, which fails by `resumes` all the same. |
+| The exemptions for `weigh`, for `shuffles` in `genuine`, and the planted bugs and lies | Equal | They cover only new requests and inputs, or plant the same fault in changed code. |
+| `test_until_settled` (06be9295) | Rightly changed | One more evaluation used to multiply the time limit, which was the bug. Run on that input, it now stops at 275 of 339, as documented. `test_extensions` holds the rule. |
+| `test_recheck`'s twins and late finds, `test_stalled` (7433d11d) | Rightly changed | Sparing tied screens, and calling an exhausted search too short, were the bugs. |
+| `test_picks_by_orders` | Rightly changed | The limit of 60 orders is gone, since every re-checked floor must be ordered. The set of orders is now exact. |
+| `test_site`, `test_schedules`, `test_layouts`, `test_firmness`, `test_capped_orders`, `test_exports`, fsync and exit codes in `test_postgres` | Rightly changed | Each expected the bug, and is as exact now. |
+| `test_yielding`, `test_run_folders`, `test_cards`, `test_future`, `test_load`, `test_hints`, `test_what_if`, `test_order`, `test_order_check`, `test_cuts`, `test_ownership`, `everything.yaml`, the redial in `test_postgres` | Equal or stricter | They follow new fields and interfaces. The full disk that `test_run_folders` used has its own test in `test_destinations`. |
+
+## What 0.8.0 had loosened
+
+| Item | Now |
+| --- | --- |
+| L1, put-off reports; L5, dropped screens; L6, unleased results; L7, eras | Strict xfails on the first inputs (705af564). The excuses stay in the other runs. |
+| L2, the lone wiring | Restored: 8.8 passes (7433d11d). |
+| L3, the number of re-checks | Strict xfails on the first bounds. |
+| L4, the screen under the fine step | Restored for two seeds, and strict xfails for four. |
+| L8, proposals | Restored nearly whole: an unanswered proposal excuses one wiring, and a refused one none. |
+| L9, the rig's wait | Restored for a stalled search. Users' screens may still prove an idle partition, once the campaign has saved work of its own. |
+| L10, orders; L11, a bound's cost | Restored in both checkers, and L11 in the server. The server still counts no two orders as a disagreement. |
+| L12, neighbours before `settled` | Rightly looser: the documented rule is another, and on runs that it was not chosen on it settled none of 20 bad fronts. |
+| L13, `test_tender` | The four lines' orders and seed 920 are restored. The fewest shuffles pass for one input and are a strict xfail for the other. The work budget's test went with its module. |
+| L14, `test_power_limit` | Watts are restored, and the refusal is the product's own. The price is rightly looser, as a floor within one part of the order. |
+| L15, first orders | Restored in all eight tests (4fa74ef7). |
+| L16, moved seeds | Nothing is hidden: the first seeds pass, 930549 now does too, and 900020 is a strict xfail. |
+| L17, old bills | Restored byte for byte, but for the order of 0.5.0's lines. A stored bill may differ only by being cheaper. |
+| L18, `check_bills` | Bounded at 0.5%. |
+| L19, carried errors | Restored, and passes (b215d33f). |
+| L20, two scattered draws | The cause is mended (b215d33f), and a test with invented runs holds the step. The test on the real wiring still goes by the saved error. |
+| L21, `test_sums` | Restored with drift, with a strict xfail for one case and for the bound of 1%. |
+| L22, unlucky hashes | A strict xfail on the same wiring, against a final score. The bound of 4% stays beside it. |
+| L23, 0.7.0's reductions | Six tests also run on today's defaults, less a few assertions that hold only for the old ones. The pinned bits of `test_stage` and the 3.3% of `test_hosts_out` rightly stay, as facts of that input. |
+| L24, a long check | Restored on the first wiring, weight and effort. |
+| L25, islands | Restored, with a strict xfail for a lone proposer. |
+| L26, `test_takeover` | Rightly looser: segments of 20 scale with its log of 400 results, and no design ends a campaign whose every breeder dies within its takeover. |
+| L27, `test_questions` and `test_copies` | Restored (8f74a331). All three were run on their first inputs (a budget of 100, a size of 8, and 12 rounds) and pass. |
+| L28, `trust` | Rightly looser: going on alone lost saved results, the nodes cannot tell the safe case from that one, and the model allows `trust` only for exactly two unproven voters. |

@@ -1,0 +1,53 @@
+# What testers tried on the way to 0.9.0, and what they left
+
+Eight models that wrote none of the code tried to make the real programs lose data or answer wrongly, for 15 to 50 minutes each on a busy machine. Three began on 0.8.0's code under the new version's number, and five tried the fixes. Each find has a page under [bugs](README.md#bugs-of-090). This page keeps what held and what is only suspected, so that the next tester starts there.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| The core under faults | 2 | Eight records on three and five nodes, with 597 faults, 139,636 acknowledgements to real workers and 34,000 requests. No loss and no wrong answer. The new one of its two checkers was not tried on planted lies. |
+| Clients and connectors | 5 | About 1,250 cut requests and replies over HTTP and TLS. Through the library: 368 new quotes, 70 exports read back, 1,600 vendors' sheets. |
+| The operator's tools | 8 | An upgrade of three nodes from 0.8.0, the backups of four releases, a disk that fills during a search. |
+| Fixes of limits, exports and nodes | 4 | 34 kills of planners and breeders, doubling a million, earlier releases' archives and folders. |
+| Fixes on PostgreSQL | 3 | Switchovers, crashes, `pg_rewind`, locks, the migration with a failover in it, 232 confirmed tokens. |
+| Fixes of scores | 4 | 190 screens against their outages, 40 lists of layouts, 94 `auto` campaigns, 70 bounds. All on at most 200 GPUs. |
+| Fixes of what-ifs and caps | 5 | About 70 files of changes against edits by hand, caps across `archive`, `delete`, `extend` and backups. |
+| Fixes of costs and picks | 2 | The fronts of about 30 small campaigns, against a checker of its own, and 120 resumed reads. |
+
+The fixes of the last five's finds have had no further tester.
+
+## Not shown to work
+
+- A slow leader's choice of heir ran only in the fault harness. A tester's stopped leader was replaced by elections.
+- An extension's retry of left-out wirings passes in the simulation. The script that first showed the bug no longer gets a wiring left out, so it says nothing.
+- Not tried on real programs: the limit of 300 s on a step, the check of the release beside a live server, futures of a `measured` campaign, an `extend` or `archive` during a what-if, logs past a checkpoint with floors, and the pages' picks.
+- Records did not cover scale and times, wrong clocks, a full store, fair shares, or adding, replacing and removing nodes.
+
+## Leads, worst first
+
+Each was seen once or only read, and has no test.
+
+**Answers**
+
+- An outage and the cable list without that spine differed by 45 and 48% in the screen, on two uneven wirings with two ports a GPU. The list's ports are probably numbered anew.
+- `explain KEY` went by the screen for 1 of 62 wirings that had final scores. The JSON of `score` and `evaluate` seems not to say that an order has failed.
+- A `score` that is interrupted before its order may leave a floor on a finished front. A wiring that is named just before `done` lands may lack its final score.
+- A search for an order that spends its work and finds none is saved as failed, which is no proof. The pricing of phases may plan moves that no order can house.
+- With hexadecimal names of hosts, `import` ranked them wrongly and did not ask. `gpuN` beside `ethN` got a wrong proposal, which the counts refused.
+- `model: {config: …, layers: 120}` keeps the file's `moe_layers`. `site_starts: [8,192]` escapes the check on thousands.
+- A 0.8.0 campaign that settled, was extended and was cancelled may read `settled` after the upgrade. A future of 0.8.0 tells its name in a report without prices.
+
+**Data and tokens**
+
+- A revocation that dies between deleting a team's token and its second sweep may leave a viewer that was made in that moment.
+- After an error in weighing contenders, archiving at once could lose them. A worker's result with an unknown offer may fail every later breeder.
+- A bad record of names or of a what-if on a lone node gives 500, while the status says nothing.
+- A rewriting of a run's files that is killed, and then meets a full disk, leaves the folder unreadable until there is room.
+
+**Stops and advice**
+
+- A timed campaign that was finished early, with its minutes used up, takes `extend` and screens nothing until the budget passes its earlier one. So does a capped copy. The command does not say so.
+- `max_minutes` runs on while there is no quorum or the store is full.
+- `pg_restore --clean` of a 0.8.0 dump over an upgraded database leaves a server retrying its migration. That statement also has no limit on its time.
+- If a waiting quote's parent is deleted, `--from` tries none of its front, and says that it starts from it.
+- A dead server's backlog stays in the metric for 300 s. `POST question` breaks its stream with no reason if a child process dies.
+- A capped question names a limit of 300,000.5 for `--max-order 300000`. Exporting a vendor's file prints the note about swaps twice.
