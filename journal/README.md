@@ -25,6 +25,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [The year's stops leave out a plane's only trunk, for jobs with no failover](bugs/a-planes-only-trunk-stops-no-job.md)
 - [A wiring that only just fits its site is refused](bugs/a-site-that-only-just-fits-is-refused.md)
 - [Equal tenants of a mix all get the slowest one's step](bugs/equal-tenants-take-the-slowest-s-step.md)
+- [A future forgets a stated value that equals its preset's](bugs/future-forgets-a-value-equal-to-the-preset.md)
 - [A future's short search can miss a wiring that is good only there](bugs/future-s-search-is-short.md)
 - [An undivided search gives its islands 7% of its first thousand proposals](bugs/islands-get-less-than-their-share.md)
 - [A long catalogue holds the breeder in its first step for minutes](bugs/long-catalogue-never-starts.md)

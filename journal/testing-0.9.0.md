@@ -1,6 +1,6 @@
 # What testers tried on the way to 0.9.0, and what they left
 
-Eight models that wrote none of the code tried to make the real programs lose data or answer wrongly, for 15 to 50 minutes each on a busy machine. Three began on 0.8.0's code under the new version's number, and five tried the fixes. Each find has a page under [bugs](README.md#bugs-of-090). This page keeps what held and what is only suspected, so that the next tester starts there.
+Nine models that wrote none of the code tried to make the real programs lose data or answer wrongly, for 7 to 50 minutes each on a busy machine. Three began on 0.8.0's code under the new version's number, and six tried the fixes. Each find has a page under [bugs](README.md#bugs-of-090). This page keeps what held and what is only suspected, so that the next tester starts there.
 
 | Part | Finds | What held |
 | --- | --- | --- |
@@ -12,8 +12,7 @@ Eight models that wrote none of the code tried to make the real programs lose da
 | Fixes of scores | 4 | 190 screens against their outages, 40 lists of layouts, 94 `auto` campaigns, 70 bounds. All on at most 200 GPUs. |
 | Fixes of what-ifs and caps | 5 | About 70 files of changes against edits by hand, caps across `archive`, `delete`, `extend` and backups. |
 | Fixes of costs and picks | 2 | The fronts of about 30 small campaigns, against a checker of its own, and 120 resumed reads. |
-
-The fixes of the last five's finds have had no further tester.
+| The fixes of those finds, and the last of prices | 1 | 660 orders with phases and splitter cables, through the library. PostgreSQL refused no sound database. |
 
 ## Not shown to work
 
@@ -50,4 +49,5 @@ Each was seen once or only read, and has no test.
 - `pg_restore --clean` of a 0.8.0 dump over an upgraded database leaves a server retrying its migration. That statement also has no limit on its time.
 - If a waiting quote's parent is deleted, `--from` tries none of its front, and says that it starts from it.
 - A dead server's backlog stays in the metric for 300 s. `POST question` breaks its stream with no reason if a child process dies.
+- An export takes a chassis number such as `Ethernet101/1/1` for an absent port, and passes `et-0/0/32` on 32 ports.
 - A capped question names a limit of 300,000.5 for `--max-order 300000`. Exporting a vendor's file prints the note about swaps twice.

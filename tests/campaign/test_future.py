@@ -13,6 +13,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.stated import with_fitted
 from fabricsearch.service.server.calibrating import parse_new_future
 from tests.campaign.test_variants import FILE, JOB, edited, read
+from tests.open_bugs import open_bug
 
 ROOT = Path(__file__).parents[2]
 OTHER = {"name": "other", "model": "llama3-70b", "parallel": {"tp": 8}, "global_batch": 72}
@@ -106,6 +107,11 @@ def test_a_future_is_named_by_its_file_unless_it_has_a_name_of_its_own():
         ({"gpu": "gb200", "servers_per_rack": 2, "switch_space_u": 8}, "gb300"),
         ({"gpu": "gb200", "gpus_per_server": 36}, "gb300"),
         ({"gpu": "h100", "gpus_per_server": 4}, "b200"),
+        pytest.param(
+            {"gpu": "gb200", "gpus_per_server": 72},
+            "b200",
+            marks=open_bug("future-forgets-a-value-equal-to-the-preset", InputError),
+        ),
     ],
     ids=str,
 )
