@@ -89,6 +89,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A final score could miss the worst spine of an uneven, sprayed wiring](bugs/final-misses-the-worst-sprayed-spine.md)
 - [The fine stage overruled its own run of a failure](bugs/fine-keeps-a-harsh-failure.md)
 - [Once orders were saved, a front listed beaten wirings and left out unbeaten ones](bugs/front-lists-dominated-wirings.md)
+- [A front that was read while its campaign was archived lacked members](bugs/front-read-while-archiving-lacks-members.md)
 - [A future reset stated fields that its file did not change](bugs/future-resets-what-it-does-not-change.md)
 - [A future's own GPU price was ignored if it was the campaign's](bugs/future-s-price-is-ignored.md)
 - [A half-made capped copy settled a wrong pick](bugs/half-made-copy-answers.md)

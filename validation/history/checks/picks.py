@@ -134,9 +134,10 @@ def standings(history, c):
             ended = min((at["t1"] for at, s in c.statuses if not is_running(s)), default=math.inf)
             may_run = line["t0"] < ended or c.sent("extend", line["t1"])
             is_short = history.ops["small_quota"] or "worker" in standing["problem"]
+            is_deleted = c.sent("delete", line["t1"]) and "no campaign" in standing["problem"]
             history.expect(
                 "settled",
-                is_kept or may_run or is_short,
+                is_kept or may_run or is_short or is_deleted,
                 "a question cannot be settled, for no reason",
                 line,
                 problem=standing["problem"],

@@ -179,8 +179,13 @@ class Readers:
         )
         head, _, tail = msgspec.json.encode(front).partition(b"[]")
         if orders.by_key and stage in SCORED_STAGES:
-            async with self._noting_damage(campaign):
-                lines = await view.payable_front(stage, tally, orders)
+            try:
+                async with self._noting_damage(campaign):
+                    lines = await view.payable_front(stage, tally, orders)
+            except Archived:
+                if upto or tally is view.tally:
+                    raise
+                return await self.edition(team, campaign, stage, after=after)  # It has grown.
             members = view.shown["front", stage].parts(lines, orders, held)
         else:
             members = part.members_after(held) if held else part.members()

@@ -116,16 +116,20 @@ class View:
     async def payable_front(self, stage: Stage, tally: Tally, orders: Orders) -> list[bytes]:
         """The saved lines of the front of its tally, or of a past one, under those orders.
 
-        Once the log has gone, an archive from before 0.9.0 may lack some that belong there.
+        Once the log has gone, only the archive's own front is kept: any other raises Archived.
+        An archive from before 0.9.0 may lack some that belong there.
         """
         part = tally.stages[stage]
         if part.payable_of == (stamp := (part.saved, orders.position)):
             return part.payable_lines
-        upto, kept = tally.position, part.kept()
         try:
-            lines = await self._scored[stage].front(orders, upto)
+            lines = await self._scored[stage].front(orders, tally.position)
         except Archived:
-            lines = front_among(kept, orders)
+            await self.refresh()  # Only the archive's tally has those that orders brought back.
+            last = self.tally.stages[stage]
+            if (last.saved, self.tally.overruling(self.tally.position).position) != stamp:
+                raise
+            lines = front_among(last.kept(), orders)
         part.payable_lines, part.payable_of = lines, stamp
         return lines
 
@@ -154,6 +158,9 @@ class View:
         try:
             lines = await self._scored[stage].lines(upto)
         except Archived:
+            await self.refresh()
+            if self.tally.stages[stage] is not part:  # It was archived meanwhile.
+                return await self.contenders(stage)
             if part.weighed_to < self.tally.searched_to:
                 return []
             lines = kept
