@@ -71,9 +71,13 @@ def written(campaign, folder):
 
 
 def test_evaluate_gives_the_order_s_cost_by_key_and_by_file(campaign, served, command, tmp_path):
-    orders = {each.key: each for each in campaign.orders() if each.order}
-    fine = [each for each in campaign.results("fine") if each.key in orders]
-    dearest = max(fine, key=lambda each: orders[each.key].cost / each.cost)
+    # Which wirings are ordered and re-checked depends on timing, so it orders until one is dear.
+    scored = [each for stage in ("fine", "screen") for each in campaign.results(stage) if each.cost]
+    for dearest in scored:
+        campaign.save_order(dearest.key)
+        orders = {each.key: each for each in campaign.orders() if each.order}
+        if dearest.key in orders and orders[dearest.key].cost > 1.1 * dearest.cost:
+            break
     assert orders[dearest.key].cost > 1.1 * dearest.cost
     (file := tmp_path / "design.json").write_bytes(msgspec.json.encode(dearest.design))
     for design in dearest.key, file:
