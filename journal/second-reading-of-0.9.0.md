@@ -51,3 +51,21 @@ The verdicts are by reading, except where a row says that it was run. No test fi
 | L26, `test_takeover` | Rightly looser: segments of 20 scale with its log of 400 results, and no design ends a campaign whose every breeder dies within its takeover. |
 | L27, `test_questions` and `test_copies` | Restored (8f74a331). All three were run on their first inputs (a budget of 100, a size of 8, and 12 rounds) and pass. |
 | L28, `trust` | Rightly looser: going on alone lost saved results, the nodes cannot tell the safe case from that one, and the model allows `trust` only for exactly two unproven voters. |
+
+## The later changes, to bfa0a82b
+
+Another model, which wrote none of them, read these.
+
+| Check | Verdict | Why, and what restores it |
+| --- | --- | --- |
+| `settled` in `validation/history/checks/picks.py` (67754ec9) | Rightly changed | It accepts only the words "no campaign", and only if a deletion that may have acted was sent before the answer. A refused deletion excuses nothing. |
+| `test_evaluate_gives_the_order_s_cost_by_key_and_by_file` (bfa0a82b) | Was looser, now mended | The dear wiring could have only a screen, so `explain` might not meet a saved fine score at its floor. The test now saves that score first. Its bound of 10% is the same. |
+| `test_evaluate_gives_it_for_another_campaign_s_key_too` | Relied on timing, now mended | It needed the search to have re-checked and ordered a wiring above its price. It now orders reused wirings until one is 10% dearer, where any excess did before. |
+| `faults/clients.py`, `record.py`, `witness.py` and `worker.py` | Equal or stricter | A row's digest still covers every field, in two halves. A priced row is held to its order's figures. Invented results gain floors and failed orders. |
+| `saving` in `faults/rig.py` | Stricter | Users' screens help only a campaign that has saved work of its own. |
+| `test_history`, `test_real_processes`, `test_eras`, `test_jumps_of_eras` | Equal or stricter | Each old case is kept with its verdict. The removed lines are imports, a helper that moved, and an `assert` that became a `raise`. |
+| The simulation's `checks.py`, `pool.py` and `test_simulation.py` | Equal or stricter | A whole front must come exactly when an order has overruled a price. `nothing_left_out` keeps its old test by prices, and gains one by orders. Each planted bug is still caught. |
+| `exact_fronts` | Rightly changed | It is as exact, at the costs of the prefix's own orders. |
+| `true_cursors` | Equal | `faults/` requires the whole front exactly after an overruling order. `validation/history` also allows it where a campaign has floors and no client saw that part of its log, which it cannot decide. Streams have no such excuse. |
+| `bounds_beaten` | Stricter | In `faults/` a screen with only a floor no longer counts as beating a bound. The other two checkers count it at its order's cost, and refuse a finished front with a floor. |
+| The xfails removed from `test_solver`, `test_lucky_finalist`, `test_spraying` and `test_tenants` | Stricter | Each test has its old input and bound. Spraying in the screen stays a strict xfail. Two tests of `test_solver` now run on today's defaults. |

@@ -70,32 +70,38 @@ def written(campaign, folder):
     return folder / "copy.zip"
 
 
+def order_until_dear(campaign, results):
+    """Return the first result whose order costs 10% more than its price, and that order's cost.
+
+    Which wirings a search orders and re-checks depends on timing, so no test can wait for one.
+    """
+    for result in (each for each in results if each.cost):
+        campaign.save_order(result.key)
+        orders = {each.key: each.cost for each in campaign.orders() if each.order}
+        if orders.get(result.key, 0) > 1.1 * result.cost:
+            return result, orders[result.key]
+    raise AssertionError("no order is dear")
+
+
 def test_evaluate_gives_the_order_s_cost_by_key_and_by_file(campaign, served, command, tmp_path):
-    # Which wirings are ordered and re-checked depends on timing, so it orders until one is dear.
-    scored = [each for stage in ("fine", "screen") for each in campaign.results(stage) if each.cost]
-    for dearest in scored:
-        campaign.save_order(dearest.key)
-        orders = {each.key: each for each in campaign.orders() if each.order}
-        if dearest.key in orders and orders[dearest.key].cost > 1.1 * dearest.cost:
-            break
-    assert orders[dearest.key].cost > 1.1 * dearest.cost
+    scored = [*campaign.results("fine"), *campaign.results("screen")]
+    dearest, cost = order_until_dear(campaign, scored)
+    assert campaign.score(dearest.design, "fine").outcome == "scored"
     (file := tmp_path / "design.json").write_bytes(msgspec.json.encode(dearest.design))
     for design in dearest.key, file:
         shown = command("evaluate", campaign.id, design, "--json").json
-        assert (shown["cost"], shown["may_cost_more"]) == (orders[dearest.key].cost, False)
-    assert text.money(orders[dearest.key].cost) in command("explain", campaign.id, file).out
+        assert (shown["cost"], shown["may_cost_more"]) == (cost, False)
+    assert text.money(cost) in command("explain", campaign.id, file).out
 
 
 def test_evaluate_gives_it_for_another_campaign_s_key_too(service, campaign, served, command):
     again = shuffled(220_001) | {"search": {"evaluations": 1}}
     (quote := service.client.submit(again, reuse=campaign.id)).wait()
-    orders = {each.key: each.cost for each in quote.orders() if each.order}
-    fine = (
-        each for each in quote.results("fine") if each.key in orders and each.source == "reused"
-    )
-    dearest = max(fine, key=lambda each: orders[each.key] / each.cost)
+    scored = [*quote.results("fine"), *quote.results("screen")]
+    dearest, cost = order_until_dear(quote, (each for each in scored if each.source == "reused"))
+    assert quote.score(dearest.design, "fine").outcome == "scored"
     shown = command("evaluate", quote.id, f"{campaign.id}/{dearest.key}", "--json").json
-    assert shown["cost"] == orders[dearest.key] > dearest.cost
+    assert shown["cost"] == cost > dearest.cost
 
 
 def test_a_verdict_says_that_a_proposal_cannot_be_bought_and_favours_no_such_wiring(
