@@ -172,6 +172,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A server that refused a later release's store took requests first](bugs/refused-server-writes-first.md)
 - ["To spend more" offers a wiring that ties in time](bugs/spend-more-buys-no-speed.md)
 - [A fault run that stalled was said to have lost 9,800 results](bugs/stalled-run-reports-false-losses.md)
+- [A test's work ran between the ticks that count it](bugs/test-s-work-runs-between-the-ticks.md)
 - [A test relied on the search to re-check a wiring with a dear order](bugs/test-waits-on-luck-for-a-dear-order.md)
 - [After an upgrade, a quote that had been waiting passed on an empty front](bugs/upgrade-drops-a-waiting-quote-s-front.md)
 - [Requests that came together gave a team more than 100 viewers' tokens](bugs/viewers-passed-their-limit.md)

@@ -367,3 +367,9 @@ The sweep made the screens dearer, and less noise made fine scores about 40% dea
 | quoted-parts | 407 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.1 | 100.0 / 100.0 / 0.1 | 99.8 / 100.0 / 0.0 | 0 of 0 | met | moving 0.0 to 1.7 |
 | sprayed-tenants | 407 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | too_short 0.0 to 0.5 |
 | wide-experts | 407 | 100.0 / 100.0 / 0.0 | 99.8 / 100.0 / 0.2 | 100.0 / 100.0 / 0.2 | 98.9 / 100.0 / 0.5 | 0 of 1 | met | moving 0.0 to 22.3 |
+
+## 7. The question for 1,000 cores, after the fixes of 0.9.0
+
+Since 0.8.0, members of a front are ordered, ties are re-checked, tenants are simulated together and fine scores weigh sprayed paths by their loads. Each cost something on its own inputs, and one machine needs over half an hour for the job's work alone.
+So: **what do those fixes cost the whole job, and where does its time go now? What holds up reads and saving when the leader loses power?**
+That takes one calm run, one with that fault, and `benchmarks/later/wide-stages.yaml` alone, on 125 workers and five nodes of 8 cores. Their logs are kept, to replay policies on and to pool references from.

@@ -27,7 +27,7 @@ UNSEEN = (
 """For final figures only."""
 FRESH = ("4k-experts", "6k-deep-pipeline", "3k-two-tenants")
 """The same, for `validation.fronts`."""
-LATER = ("wide-experts", "quoted-parts", "sprayed-tenants")
+LATER = ("wide-experts", "quoted-parts", "sprayed-tenants", "wide-stages")
 """They have 16,384 GPUs, and were written after the tuning."""
 TEAMS = tuple(sorted(path.stem for path in _ROOT.glob("benchmarks/teams/*.yaml")))
 """The main job's ten."""

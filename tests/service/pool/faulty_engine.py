@@ -90,9 +90,16 @@ def spin(_):
 
 
 def work(seconds):
+    """Use so much processor time, and seldom ask how much that has been.
+
+    Linux may switch threads at each such question, so a thread that keeps asking on a shared core
+    runs between the ticks by which the evaluator's limit is counted.
+    """
     until = time.thread_time() + float(seconds)
-    while time.thread_time() < until:
-        sum(range(10_000))
+    while (left_s := until - time.thread_time()) > 0:
+        ask_at = time.monotonic() + left_s
+        while time.monotonic() < ask_at:
+            pass
 
 
 def hold(folder):
