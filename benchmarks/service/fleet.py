@@ -80,7 +80,7 @@ class WaitingPool:
         (self._steps.appendleft if urgent else self._steps.append)((task, self._tasks[task], None))
         self._dispatch()
 
-    def score(self, task, stage, rivals):
+    def score(self, task, stage, rivals, screened):
         if rivals and is_far_behind(key_of(self._tasks[task][2]), self._bounds):
             stage = "bound"
         self._steps.appendleft((task, self._tasks[task], stage))

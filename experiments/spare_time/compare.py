@@ -104,7 +104,7 @@ class Agent:
         self._steps.append((task, None))
         self._dispatch()
 
-    def score(self, task, stage, rivals):
+    def score(self, task, stage, rivals, screened):
         self._steps.appendleft((task, stage))
         self._dispatch()
 

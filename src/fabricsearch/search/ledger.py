@@ -21,6 +21,7 @@ from fabricsearch.search.front import Points, non_dominated, point_of
 from fabricsearch.search.marks import MARK_BYTES, encoded, mark_of, mark_of_encoded
 from fabricsearch.search.match import reached
 from fabricsearch.simulate.result import RECHECKS, Result, Stage
+from fabricsearch.simulate.screened import packed_screen
 
 SOURCES = get_args(Result.__annotations__["source"])
 _ROW = np.dtype(
@@ -39,7 +40,9 @@ _SOURCE_NUMBERS = {source: number for number, source in enumerate(SOURCES)}
 _NO_SCORES = (math.nan,) * 3
 _DESIGNS_A_BLOCK = 128
 """They are compressed together, to a tenth. Reading one takes its whole block."""
-_DESIGN, _BLOCK = msgspec.msgpack.Decoder(Design), msgspec.msgpack.Decoder(list[Raw])
+_ENTRY = msgspec.msgpack.Decoder(tuple[Design, bytes])
+"""A place has its design, and its `packed_screen`."""
+_BLOCK = msgspec.msgpack.Decoder(list[Raw])
 
 
 class Stretch(Struct, frozen=True):
@@ -125,7 +128,7 @@ class Ledger:
         self.has_floors |= result.may_cost_more
         scores = point_of(result) or _NO_SCORES
         self._rows += _FIELDS.pack(*scores, family, *flags, result.may_cost_more)
-        self._loose.append(Raw(data))
+        self._loose.append(Raw(encoded((Raw(data), packed_screen(result)))))
         if len(self._loose) == _DESIGNS_A_BLOCK:
             self._seal()
 
@@ -137,6 +140,10 @@ class Ledger:
         """The wiring's screen, or else its bound, if that has scores."""
         places = (each[key] for each in (self.screens, self.bounds) if key in each)
         return next((r for r in map(self.result, places) if r.outcome == "scored"), None)
+
+    def packed_screen(self, key: str) -> bytes:
+        """What the fine score of a wiring that has a screen can take from it."""
+        return self._entry(self.screens[key])[1]
 
     def lacks_order(self, key: str) -> bool:
         """Whether the wiring's cost is known only by a floor."""
@@ -171,7 +178,7 @@ class Ledger:
             key=(key := self.keys[place]),
             stage="bound" if is_bound else "screen",
             simulator="",
-            design=self._design(place),
+            design=self._entry(place)[0],
             source=SOURCES[source],
             known_as=self.names.get(key),
             after_bound=after_bound,
@@ -248,12 +255,12 @@ class Ledger:
             self._blocks.append(zstandard.compress(encoded(self._loose), 1))
             self._loose = []
 
-    def _design(self, place: int) -> Design:
+    def _entry(self, place: int) -> tuple[Design, bytes]:
         if (loose := place - len(self.keys) + len(self._loose)) >= 0:
-            return _DESIGN.decode(self._loose[loose])
+            return _ENTRY.decode(self._loose[loose])
         if (block := bisect(self._starts, place) - 1) != self._unpacked[0]:
             self._unpacked = block, _BLOCK.decode(zstandard.decompress(self._blocks[block]))
-        return _DESIGN.decode(self._unpacked[1][place - self._starts[block]])
+        return _ENTRY.decode(self._unpacked[1][place - self._starts[block]])
 
 
 def spending(rows: NDArray[Any]) -> NDArray[np.bool_]:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.simulate.result import Result, Rivals, Stage
+from fabricsearch.simulate.screened import packed_screen
 
 
 class Task(Struct, frozen=True, gc=False):
@@ -29,6 +30,8 @@ class Task(Struct, frozen=True, gc=False):
     """Whether it was handed out with no place in the budget. It is saved only once it has one."""
     is_firm: bool = False
     """Whether it keeps its place however long it takes, though it is a proposal."""
+    screened: bytes = b""
+    """A fine score may have its wiring's `packed_screen`, which spares it that work."""
 
     @property
     def is_replaceable(self) -> bool:
@@ -51,7 +54,8 @@ class Task(Struct, frozen=True, gc=False):
     def recheck(cls, stage: Stage, result: Result) -> "Task":
         """The search's task for a later stage of a saved result's wiring."""
         source = "search" if result.source == "reused" or result.challenger else result.source
-        return cls(stage, result.design, source, result.known_as, result.key)
+        screened = packed_screen(result) if stage == "fine" else b""
+        return cls(stage, result.design, source, result.known_as, result.key, screened=screened)
 
     @classmethod
     def for_a_question(cls, stage: Stage, result: Result) -> "Task":

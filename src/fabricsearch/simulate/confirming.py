@@ -11,9 +11,12 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.simulate.damage import damaged_fabric, with_switches_down
 from fabricsearch.simulate.pieces import Outcome, Spread
+from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
@@ -67,6 +70,18 @@ def confirmed(
     return [
         [Failure(own[node], node) for node in sorted(own, key=own.__getitem__, reverse=True)]
         for own in steps_s
+    ]
+
+
+def with_worst(
+    scores: Sequence[WorkloadScore], failures: Sequence[list[Failure]]
+) -> list[WorkloadScore]:
+    """Give each workload's scores the first of its failures, if it has any."""
+    return [
+        replace(score, failure_s=own[0].step_s, worst_node=int(own[0].node))
+        if own
+        else replace(score, failure_s=None)
+        for score, own in zip(scores, failures, strict=True)
     ]
 
 

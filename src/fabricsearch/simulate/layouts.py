@@ -21,6 +21,7 @@ from fabricsearch.simulate.phased import least_step_s
 from fabricsearch.simulate.phases import Overall, overall
 from fabricsearch.simulate.result import BestCase, PutOff, Result, Rivals, Stage
 from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.screened import Screened
 from fabricsearch.simulate.workload.memory import left_out
 
 _ABOVE_ANY_RESILIENCE = 2.0
@@ -37,7 +38,12 @@ class LayoutEvaluator(Protocol):
     def check_routes(self, candidate: Candidate) -> None: ...
 
     def simulate(
-        self, candidate: Candidate, stage: Stage, rivals: Rivals | None, overall: Overall | None
+        self,
+        candidate: Candidate,
+        stage: Stage,
+        rivals: Rivals | None,
+        overall: Overall | None,
+        screened: Screened | None = None,
     ) -> Result: ...
 
 
@@ -65,14 +71,20 @@ class Layouts(Generic[E]):
         """The evaluator of the wiring's own layouts."""
         return self._fastest(candidate, dict(self._least_s), None)[0]
 
-    def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None) -> Result:
+    def score(
+        self, candidate: Candidate, stage: Stage, rivals: Rivals | None, screened: Screened | None
+    ) -> Result:
         """As `Evaluator.score`. A bound holds in every layout, and so names none."""
+        if screened:
+            evaluator = next(e for e in self._least_s if self._named(e) == screened.layouts)
+            result = evaluator.simulate(candidate, stage, None, None, screened)
+            return replace(result, layouts=self._named(evaluator))
         least_s, screens = dict(self._least_s), dict[E, Result]()
         if rivals and (bound := self._bound(candidate, rivals, least_s, screens)):
             return bound
         evaluator, result = self._fastest(candidate, least_s, rivals, screens)
         if stage != "screen":
-            result = evaluator.simulate(candidate, stage, None, None)
+            result = evaluator.simulate(candidate, stage, None, None, Screened.of(result))
         return replace(result, layouts=self._named(evaluator))
 
     def _bound(

@@ -11,6 +11,7 @@ from fabricsearch.fabric.assemble import Candidate, in_phase
 from fabricsearch.simulate.phases import Objectives, overall, phase_score, with_phases
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage
 from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.screened import Screened
 
 
 class PhaseEvaluator(Protocol):
@@ -29,6 +30,7 @@ class PhaseEvaluator(Protocol):
         stage: Stage,
         rivals: Rivals | None,
         overall: Callable[[Objectives], Objectives],
+        screened: Screened | None,
     ) -> Result: ...
 
 
@@ -52,7 +54,9 @@ class Phased(Generic[E]):
             with in_phase(index):
                 self.evaluators[index].check_routes(phase)
 
-    def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None) -> Result:
+    def score(
+        self, candidate: Candidate, stage: Stage, rivals: Rivals | None, screened: Screened | None
+    ) -> Result:
         """The last phase goes first, as it weighs most.
 
         Rivals are held against the whole, in which a phase that is still to be scored has no
@@ -64,7 +68,8 @@ class Phased(Generic[E]):
             return overall(self._campaign, [*known[:index], own, *known[index + 1 :]])
 
         for index, phase in reversed([*enumerate(candidate.phases)]):
-            own = self.evaluators[index].score(phase, stage, rivals, partial(whole, index))
+            saved = screened.in_phase(index) if screened else None
+            own = self.evaluators[index].score(phase, stage, rivals, partial(whole, index), saved)
             if own.step_time_s is None or own.resilience is None:
                 reason = f"in phase {index + 1}, {own.reason}"
                 return replace(own, key=candidate.wiring.key, reason=reason)

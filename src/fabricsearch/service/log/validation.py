@@ -146,6 +146,8 @@ def check_result(result: Result) -> None:
         for score in scores_by_job.values():
             if score.slowdown is not UNSET and not 0 < score.slowdown < math.inf:
                 raise ValueError("a tenant's slowdown is out of range")
+            if score.worst_node is not UNSET and not 0 <= score.worst_node < 2**31:
+                raise ValueError("its worst switch is out of range")
     if result.needs:
         _check_needs(result)
     _check_design(result.design)

@@ -25,6 +25,7 @@ from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import Divisible, Spread
 from fabricsearch.simulate.result import SCREENS, Result, Stage
+from fabricsearch.simulate.screened import unpacked_screen
 
 LIMIT_S = 60
 """Of processor time without the end of a part: thirty times the longest that a sound one takes."""
@@ -82,7 +83,8 @@ class ScoringEngine:
 
     def score(self, job: Job, candidate: Candidate, stage: Stage) -> Result:
         """The wiring's result."""
-        return self._evaluator(job).score(candidate, stage, job.rivals)
+        screened = unpacked_screen(job.screened)
+        return self._evaluator(job).score(candidate, stage, job.rivals, screened=screened)
 
     def reprice(self, job: Job, earlier: Earlier) -> Result:
         """An earlier result, priced for the job's campaign.

@@ -50,6 +50,8 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     threads: int = 1
     overruns: int = 0
     """How many earlier tries have used up their time. Each adds the usual limit to this one's."""
+    screened: bytes = b""
+    """As in the search's `Task`."""
 
 
 class Pool(Protocol):
@@ -73,7 +75,7 @@ class Pool(Protocol):
         team: str,
         overruns: int,
     ) -> None: ...
-    def score(self, task: int, stage: Stage, rivals: Rivals | None) -> None: ...
+    def score(self, task: int, stage: Stage, rivals: Rivals | None, screened: bytes) -> None: ...
     def reprice(
         self,
         task: int,

@@ -131,10 +131,12 @@ class EvaluatorPool:
         """
         self._admit(Task(Job(task, "key", campaign_json, design, overruns=overruns), team, urgent))
 
-    def score(self, task: int, stage: Stage, rivals: Rivals | None = None) -> None:
+    def score(
+        self, task: int, stage: Stage, rivals: Rivals | None = None, screened: bytes = b""
+    ) -> None:
         """Score a task that has been keyed. Given rivals, a slow one may be refused instead."""
         held = self._tasks[task]
-        held.job = replace(held.job, step=stage, rivals=rivals)
+        held.job = replace(held.job, step=stage, rivals=rivals, screened=screened)
         self._enqueue(held)
 
     def reprice(

@@ -28,7 +28,7 @@ class Runs:
 
     def score(self, job: Job, number: int) -> None:
         job.phase = Phase.SCORING
-        self._pool.score(number, job.task.stage, job.task.terms)
+        self._pool.score(number, job.task.stage, job.task.terms, job.task.screened)
 
     def drop(self, job: Job) -> None:
         if job.number is not None:
