@@ -66,11 +66,12 @@ def test_a_fine_score_is_the_same_with_its_saved_screen_and_makes_no_other(name,
 
 
 def test_a_screen_that_names_no_switch_is_made_again():
-    campaign = question(256)
+    campaign = question(64, 256)
     saved = screen_of(campaign, PLANES)
     assert all(score.failure_s for score in saved.workloads.values())
     unnamed = {name: replace(s, worst_node=UNSET) for name, s in saved.workloads.items()}
-    lacking = Task.recheck("fine", replace(saved, workloads=unnamed, phases=()))
+    phases = saved.phases[0], replace(saved.phases[1], workloads=unnamed)
+    lacking = Task.recheck("fine", replace(saved, phases=phases))
     assert fine_of(campaign, lacking) == fine_of(campaign, Task.recheck("fine", saved))
     assert not packed_screen(replace(saved, simulator="screen-7"))
     assert not packed_screen(replace(saved, stage="bound", simulator="bound-8"))

@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "c8e3298cf76dd3c7fd8a0b0d545eee26"
+PROOF = "2cd8b90d851a351b8ea0e6ee24011c0a"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
