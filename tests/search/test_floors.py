@@ -9,10 +9,11 @@ from fabricsearch.cli.client.audit_segments import segment_problems
 from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.front import point_of
+from fabricsearch.search.front import point_of, points_of
 from fabricsearch.search.ledger import digest_of
+from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import SIMULATOR, BestCase, Result, SavedOrder
-from tests.search.world import World, matches, small_campaign
+from tests.search.world import World, matches, scored, small_campaign
 
 
 class WorldOfFloors(World):
@@ -100,3 +101,30 @@ def test_an_audit_makes_the_same_checkpoints_as_a_search_that_has_orders():
     for result in log:
         explorer.tell(result)
     assert not list(segment_problems([(len(log), digest_of(explorer.cut()))], [], log))
+
+
+def order_of(result, cost):
+    fields = {"key": result.key, "stage": "order", "simulator": "", "design": result.design}
+    if cost is None:
+        return Result(**fields, outcome="failed")
+    return Result(**fields, cost=cost, watts=1, order=SavedOrder(result.cost, True, (cost,)))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_only_an_order_that_can_move_the_front_has_the_whole_log_read_again(seed, monkeypatch):
+    """Some orders come before their screens, and some fail or cost less than their prices."""
+    dice, log, readings = Random(seed), [], []
+    reprice = TrustTracker.reprice
+    monkeypatch.setattr(TrustTracker, "reprice", lambda *both: readings.append(reprice(*both)))
+    for number in range(200):
+        scores = dice.uniform(100, 200), dice.uniform(1, 2), dice.uniform(0, 1)
+        screen = scored(number, *scores, may_cost_more=True)
+        times = dice.choice([1] * 10 + [1.3] * 8 + [0.7, 0])
+        log += dice.sample([screen, order_of(screen, times * screen.cost or None)], 2)
+    explorer, screens = Explorer(small_campaign(), 300), []
+    for count, result in enumerate(log, 1):
+        explorer.tell(result)
+        screens += [result] * (result.stage == "screen")
+        front = points_of(Orders(log[:count]).front(screens))
+        assert explorer._front().tolist() == front.tolist()
+    assert len(readings) < 50

@@ -26,7 +26,7 @@ from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.tried import Tried
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
-from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, SCREENS, BestCase, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 _FIRST_IN_FLIGHT, _EARLY_IN_FLIGHT = 1000, 4000
@@ -93,8 +93,8 @@ class Explorer:
         self._has_news = False
         """Whether a result has come since the last review."""
         self._stopgap: Stopgap | None = None
-        self._is_repriced = True
-        """Whether the front has the cost of every order that has been told."""
+        self._is_repriced = self._is_front_repriced = True
+        """Whether all screens have their orders' costs, and whether at least the front has."""
         self._ordered_front: Points | None = None
         """The last whose members' orders it has asked for."""
         self._are_bounds_checked = True
@@ -143,8 +143,8 @@ class Explorer:
         self._has_news = True
         self._rechecks.tell(result)
         self._trust.add(result, self._ledger.last_family)
-        if result.key in self._ledger.orders:
-            self._is_repriced = self._are_bounds_checked = False
+        if result.key in self._ledger.orders and result.stage in (*SCREENS, "order"):
+            self._note_order(result.key)
         if result.stage in RECHECKS:
             return
         self.spent += result.spends
@@ -331,6 +331,8 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
+        if not self._is_repriced:
+            self._reprice()
         untried, waiting = self.proposer.untried(), self._passed_over.promising(self._front())
         if len(waiting) > untried.put_off:
             listed = by_family(waiting)[:FAMILIES_LISTED]
@@ -421,10 +423,22 @@ class Explorer:
 
     def _front(self) -> Points:
         """The front of the screens, at the costs of the orders so far."""
-        if not self._is_repriced:
-            self._is_repriced = True
-            self._trust.reprice(self._ledger)
+        if not self._is_front_repriced:
+            self._reprice()
         return self._trust.front()
+
+    def _note_order(self, key: str) -> None:
+        """A dearer wiring that was beaten at its price stays beaten, and lets no other through."""
+        if not (rise := self._ledger.rise(key)):
+            return
+        self._is_repriced = False
+        if rise < 0 or any(member.key == key for member in self._trust.members()):
+            self._is_front_repriced = self._are_bounds_checked = False
+
+    def _reprice(self) -> None:
+        """It takes time in proportion to the whole log."""
+        self._is_repriced = self._is_front_repriced = True
+        self._trust.reprice(self._ledger)
 
     def _is_recheck(self, task: Task) -> bool:
         """The screen of a saved bound counts as one, as it takes none of the budget."""

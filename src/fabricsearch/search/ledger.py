@@ -152,6 +152,13 @@ class Ledger:
             return False
         return bool(_FIELDS.unpack_from(self._rows, place * _FIELDS.size)[-1])
 
+    def rise(self, key: str) -> float:
+        """What the wiring's order adds to its saved price. It is infinite if the order failed."""
+        if (place := self.screens.get(key, self.bounds.get(key))) is None:
+            return 0
+        price, cost = _FIELDS.unpack_from(self._rows, place * _FIELDS.size)[0], self.orders[key]
+        return math.inf if cost is None else float(cost - price)
+
     def payable(self) -> Points:
         """Each place's scores, at the cost of its order if that is saved. NaN if either failed."""
         points: Points = self.rows()["point"].copy()

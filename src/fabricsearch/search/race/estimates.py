@@ -66,8 +66,8 @@ class Estimates:
     """
 
     def __init__(self, tables: Tables) -> None:
-        self.size, self.keys, self.rows = len(tables), tables.keys, tables.rows()
-        self.orders = tables.orders
+        self.version, self.keys, self.rows = tables.version, tables.keys, tables.rows()
+        self.repricings = tables.repricings
         self._bounds, self._screens = tables.places["bound"], tables.places["screen"]
         self.points: Points = self.rows["point"].copy()
         self.is_bound: Mask = self.rows["is_bound"].copy()
@@ -252,7 +252,7 @@ class Estimates:
 
 
 class Estimator:
-    """Keeps the estimates of some tables until those grow."""
+    """Keeps the estimates of some tables until those change."""
 
     def __init__(self) -> None:
         self.tables = Tables()
@@ -260,7 +260,7 @@ class Estimator:
 
     def estimates(self) -> Estimates:
         """What the results so far say of every saved wiring."""
-        if not self.last or self.last.size != len(self.tables):
+        if not self.last or self.last.version != self.tables.version:
             self.last = Estimates(self.tables)
         return self.last
 

@@ -50,16 +50,16 @@ class Hopes:
         self._columns = np.zeros((0, 8))
         self._swept_at = -1
         """How many were re-checked when it last looked at every wiring."""
-        self._orders = 0
-        """How many orders had overruled prices by then. Each can give other wirings hope again."""
+        self._repricings = 0
+        """How often orders had changed prices by then. Each can give other wirings hope again."""
 
     def of(self, estimates: Estimates, is_open: Mask, bar: Bar) -> tuple[Places, Estimate, Values]:
         """The open wirings that may carry some risk, with new estimates and their tightness."""
         new, known = len(is_open) - len(self._columns), len(estimates.checked)
         self._columns = columns = np.concatenate([self._columns, np.zeros((new, 8))])
         last, tightness, due, is_out = Estimate(columns[:, :3], columns[:, 3:5]), *columns[:, 5:].T
-        if known > _SWEEPS * self._swept_at or estimates.orders != self._orders:
-            self._swept_at, self._orders, is_out[:] = known, estimates.orders, 0
+        if known > _SWEEPS * self._swept_at or estimates.repricings != self._repricings:
+            self._swept_at, self._repricings, is_out[:] = known, estimates.repricings, 0
             last.likely[:, 0] = estimates.points[:, 0]
         places = np.flatnonzero(is_open & (is_out == 0))
         old, is_out[places] = places[due[places] <= known], 1

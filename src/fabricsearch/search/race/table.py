@@ -56,14 +56,16 @@ class Tables:
         self._rows, self._fine_rows = bytearray(), bytearray()
         self._orders: dict[str, tuple[float, float, float] | None] = {}
         """The cost, the power and what is ordered, or None if the order has failed."""
+        self.repricings = 0
+        """How often an order has changed a row. Most cost what their wirings' prices said."""
 
     def __len__(self) -> int:
         return len(self.keys) + len(self.places["fine"]) + len(self._orders)
 
     @property
-    def orders(self) -> int:
-        """How many orders have overruled prices."""
-        return len(self._orders)
+    def version(self) -> tuple[int, int, int]:
+        """It changes whenever a row does, or one is added."""
+        return len(self.keys), len(self.places["fine"]), self.repricings
 
     def add(self, result: Result, lost: float = 0) -> None:
         """Take in a saved result of any stage."""
@@ -137,9 +139,11 @@ class Tables:
             if key in places:
                 rows = self._fine_rows if stage == "fine" else self._rows
                 row = np.frombuffer(rows, _ROW, 1, places[key] * _ROW.itemsize)
+                before = row.tobytes()
                 if figures := self._orders[key]:
                     row["point"][:, 0], row["watts"], row["order_cost"] = figures
                 row["is_refused"] = not figures
+                self.repricings += row.tobytes() != before
 
 
 def _row_of(result: Result, point: Point, lost: float) -> bytes:
