@@ -13,7 +13,7 @@ Every workload had the fabric to itself. Scattered on a 4:1 fabric of 1,024 GPUs
 | Neighbours' traffic inside each load, at a fixed size | Bounds and failures would need no change. But how long a neighbour sends depends on the wiring, and most on the thin ones where it matters. |
 | Each member as a job of its own, which knows its neighbours (chosen) | Draws, seeds, errors, failures and bounds all work as they did. The fine stage routes the whole mix once for each member. |
 
-A mix never reaches a simulator. `with_tenants` replaces it by jobs that have a first server and a share of its weight. Equal neighbours in the list become one job with `copies` [that each begin a server](bugs/equal-tenants-share-servers.md), so those agree exactly and cost nothing more.
+A mix never reaches a simulator. `with_tenants` replaces it by jobs that have a first server and a share of its weight. Equal neighbours in the list were one job with `copies` at first, which cost nothing more but [gave them all one step](bugs/equal-tenants-take-the-slowest-s-step.md).
 
 ## The fine stage
 

@@ -111,7 +111,7 @@ def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_pa
     answer = command("whatif", folder, future, "--json").json
     [then] = answer["futures"]
     assert answer["settled"] and then["name"] == "next" and then["regret"] >= 0
-    assert [*then["best"]["workloads"]] == ["experts", "mix", "mix: experts"]
+    assert [*then["best"]["workloads"]] == ["experts", "mix", "mix: experts", "mix: experts (2)"]
     assert [*then["best"]["layouts"]] == ["experts"] and then["best"]["phases"]
     assert "held against 1 future" in (folder / "report.html").read_text()
     assert command("audit", folder).status == 0

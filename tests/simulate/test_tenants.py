@@ -72,8 +72,9 @@ def test_equal_jobs_agree_with_copies_and_nearly_equal_ones_nearly(stage):
         return scored(with_wide_switches(MOE, *jobs, **cluster), thin_tree(2), stage).workloads
 
     equal = step(twin, mix("moe", "twin"))
-    assert equal["mix"] == step(twin, copies)["mix"]
-    assert equal["mix: twin"].packed_s == equal["mix"].packed_s and equal["mix: moe"].slowdown > 1.5
+    assert equal["mix"].packed_s == pytest.approx(step(twin, copies)["mix"].packed_s, 1e-9)
+    assert equal["mix: twin"].packed_s == pytest.approx(equal["mix"].packed_s, 1e-9)
+    assert equal["mix: moe"].slowdown > 1.5
     nearly = step(near, mix("moe", "twin"), **packed)["mix"]
     # Only the fine stage knows that these keep step.
     assert nearly.packed_s == pytest.approx(equal["mix"].packed_s, 1e-4 if stage == "fine" else 0.1)

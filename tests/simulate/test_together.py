@@ -9,6 +9,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.decision.downtime import downtime
+from fabricsearch.simulate.damage import with_switches_down
 from fabricsearch.simulate.fine import tenants
 from fabricsearch.simulate.workload.drained import drained_placement, missing_hosts
 from fabricsearch.simulate.workload.traffic import placement
@@ -130,13 +131,31 @@ def test_equal_tenants_that_list_layouts_keep_their_size_in_a_phase_that_holds_t
     job = DENSE | {"gpus": 32, "parallel": layouts, "global_batch": 64}
     cluster = {"gpus": 128, "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}]}
     first, _ = phase_campaigns(read(job, mix("dense", "dense"), cluster=cluster))
-    assert [each.gpus for each in jobs_of(first)] == [32, 64]
+    assert [each.gpus for each in jobs_of(first)] == [32, 32, 32]
 
 
-@open_bug("equal-tenants-take-the-slowest-s-step")
-def test_two_equal_tenants_each_have_their_own_step():
+@pytest.mark.parametrize("stage", ["screen", "fine", "final"])
+@pytest.mark.parametrize(("second", "name"), [("b", "mix: b"), ("a", "mix: a (2)")])
+def test_two_equal_tenants_each_have_their_own_step(second, name, stage):
     """The first is under one leaf, and the second crosses the trunk."""
+    steps = scores(on_two_leaves("a", second), stage).workloads
+    assert steps["mix: a"].packed_s < 0.99 * steps[name].packed_s
+    assert steps["mix: a"].packed_s == pytest.approx(steps["a"].packed_s)
+    unequal = scores(on_two_leaves("a", "c"), stage).workloads
+    assert steps["mix"].packed_s == pytest.approx(unequal["mix"].packed_s)
+
+
+def test_an_outage_stops_only_the_one_of_two_equal_tenants_that_it_cuts_off():
+    trials = on_two_leaves("a", "b")
+    outages = trials.evaluator.outages(trials.candidate)
+    graph = outages.wiring.graph
+    down = (outages.of(with_switches_down(graph, [graph.gpus + leaf])) for leaf in (0, 1))
+    runs = {tuple(bool(one.workloads[f"mix: {n}"].step_s) for n in "ab") for one in down}
+    assert runs == {(False, False), (True, False)}
+
+
+def on_two_leaves(*members):
+    """Job `c` differs from the others only in a field that a dense model does not use."""
     links = [(f"gpu{g}", f"leaf{int(g >= 24)}", 1) for g in range(64)] + [("leaf0", "leaf1", 1)]
-    jobs = [DENSE | {"name": name, "gpus": 16, "parallel": {}, "global_batch": 16} for name in "ab"]
-    steps = scores(trials_of(links, *jobs, mix("a", "b")), "fine").workloads
-    assert steps["mix: a"].packed_s < 0.99 * steps["mix: b"].packed_s
+    jobs = [DENSE | {"name": n, "gpus": 16, "parallel": {}, "global_batch": 16} for n in "abc"]
+    return trials_of(links, *jobs[:2], jobs[2] | {"deepep_flows": 63}, mix(*members))

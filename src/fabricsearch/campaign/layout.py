@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.traffic import AnyWorkload, layouts_of
-from fabricsearch.campaign.workload import Parallel, ServerShare
+from fabricsearch.campaign.workload import Parallel
 
 Placement = Literal["packed", "scattered", "drained"]
 
@@ -21,13 +21,6 @@ class ServerLayout(NamedTuple):
 def gpus_used_per_server(workload: AnyWorkload, cluster: Cluster) -> int:
     """How many of each server's GPUs the packed job uses."""
     return server_layout(workload, cluster).used
-
-
-def server_shares(workload: AnyWorkload, cluster: Cluster) -> tuple[ServerShare, ...]:
-    """The packed job's ranks fill these in turn. Only equal tenants of a mix have several."""
-    if tenancy := workload.tenancy:
-        return tenancy.shares[tenancy.place]
-    return (ServerShare(0, workload.gpus, *server_layout(workload, cluster)),)
 
 
 def server_layout(workload: AnyWorkload, cluster: Cluster) -> ServerLayout:

@@ -18,10 +18,9 @@ MAX_TENANTS = 48
 
 
 class _Run(NamedTuple):
-    """Equal neighbours in a mix's list, which are one tenant."""
+    """A tenant that is not yet placed."""
 
-    jobs: list[AnyWorkload]
-    """Each begins a server."""
+    job: AnyWorkload
     names: dict[str, str]
     """The members that it stands for, by their names in a result."""
 
@@ -42,22 +41,20 @@ def with_tenants(campaign: Campaign) -> Campaign:
 def tenants_of(mix: Mix, campaign: Campaign) -> list[AnyWorkload]:
     """They take whole servers in turn, and share the mix's weight by their GPUs.
 
-    Equal neighbours in the list are one tenant with `copies`, of which each member begins a server.
-    A stored mix with no room for that was accepted with members that share servers, and keeps them.
+    A stored mix with no room for that was accepted with equal neighbours that share servers, as
+    one job with `copies`. It keeps them so.
     """
     cluster, runs = campaign.cluster, _runs(mix, campaign, may_straddle=False)
     if _all_needed(runs, cluster) > _all_servers(cluster):
         runs = _runs(mix, campaign, may_straddle=True)
-    firsts = accumulate((_servers(job, cluster) for run in runs for job in run.jobs), initial=0)
-    shares = tuple(
-        tuple(ServerShare(next(firsts), job.gpus, *server_layout(job, cluster)) for job in run.jobs)
-        for run in runs
-    )
-    jobs = [_as_copies(run.jobs) for run in runs]
-    gpus, tenants = sum(job.gpus for job in jobs), list[AnyWorkload]()
-    for place, (job, (_, names)) in enumerate(zip(jobs, runs, strict=True)):
+    jobs = [run.job for run in runs]
+    firsts = accumulate((_servers(job, cluster) for job in jobs), initial=0)
+    shares = tuple(ServerShare(next(firsts), j.gpus, *server_layout(j, cluster)) for j in jobs)
+    gpus, kinds, tenants = sum(j.gpus for j in jobs), [*map(_kind, jobs)], list[AnyWorkload]()
+    for place, (job, names) in enumerate(runs):
         tenant = job.with_derived(name=next(iter(names)), weight=mix.weight * (job.gpus / gpus))
-        tenants.append(tenant.as_tenant(Tenancy(mix.name, names, place, shares)))
+        alike = tuple(other for other, kind in enumerate(kinds) if kind == kinds[place])
+        tenants.append(tenant.as_tenant(Tenancy(mix.name, names, place, shares, alike)))
     return tenants
 
 
@@ -70,7 +67,7 @@ def fits(mix: Mix, campaign: Campaign, may_straddle: bool = False) -> bool:
     """Whether its tenants have room, and each one's groups fit its servers."""
     cluster, runs = campaign.cluster, _runs(mix, campaign, may_straddle)
     return _all_needed(runs, cluster) <= _all_servers(cluster) and not any(
-        any(check_workload(0, _as_copies(run.jobs), cluster)) for run in runs
+        any(check_workload(0, run.job, cluster)) for run in runs
     )
 
 
@@ -96,7 +93,7 @@ def check_room(campaign: Campaign) -> Iterator[Problem]:
     cluster, names = campaign.cluster, Counter(each.name for each in campaign.workloads)
     for index, mix in _mixes(campaign):
         path = "workloads", index, "together"
-        names.update(own := [name for run in _merged(mix, campaign) for name in run.names])
+        names.update(own := [name for run in _named(mix, campaign, False) for name in run.names])
         for name in (name for name in own if names[name] > 1):
             yield Problem(path, f"results would call two things {name!r}; rename one of them")
         if (servers := servers_needed(mix, campaign)) > _all_servers(cluster):
@@ -113,25 +110,29 @@ def _mixes(campaign: Campaign) -> list[tuple[int, Mix]]:
 
 def _runs(mix: Mix, campaign: Campaign, may_straddle: bool) -> list[_Run]:
     """Groups are aligned only if the servers suffice for that."""
-    cluster, runs = campaign.cluster, list(_merged(mix, campaign))
-    if may_straddle:
-        runs = [_Run([_as_copies(jobs)], names) for jobs, names in runs]
+    cluster, runs = campaign.cluster, list(_named(mix, campaign, may_straddle))
     if _all_needed(runs, cluster) > _all_servers(cluster):
-        runs = [_Run([_on_whole_servers(j, cluster) for j in jobs], names) for jobs, names in runs]
+        runs = [_Run(_on_whole_servers(job, cluster), names) for job, names in runs]
     return runs
 
 
-def _merged(mix: Mix, campaign: Campaign) -> Iterator[_Run]:
+def _named(mix: Mix, campaign: Campaign, may_straddle: bool) -> Iterator[_Run]:
+    """Equal neighbours that may straddle servers are one tenant."""
     named, seen = {each.name: each for each in campaign.workloads}, Counter[str]()
 
     def kind(member: tuple[int, str]) -> object:
         job = named[member[1]]
-        return job.model_dump(exclude={"name", "weight"}) if isinstance(job, Workload) else member
+        return _kind(job) if may_straddle and isinstance(job, Workload) else member
 
     for _, equal in groupby(enumerate(mix.together), kind):
         jobs = [named[name] for _, name in equal]
         seen.update(unlike := [*dict.fromkeys(each.name for each in jobs)])
-        yield _Run(jobs, {f"{mix.name}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike})
+        names = {f"{mix.name}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike}
+        yield _Run(_as_copies(jobs), names)
+
+
+def _kind(job: AnyWorkload) -> object:
+    return job.model_dump(exclude={"name", "weight"})
 
 
 def _as_copies(equal: list[AnyWorkload]) -> AnyWorkload:
@@ -140,7 +141,7 @@ def _as_copies(equal: list[AnyWorkload]) -> AnyWorkload:
 
 
 def _all_needed(runs: list[_Run], cluster: Cluster) -> int:
-    return sum(_servers(job, cluster) for run in runs for job in run.jobs)
+    return sum(_servers(run.job, cluster) for run in runs)
 
 
 def _on_whole_servers(job: AnyWorkload, cluster: Cluster) -> AnyWorkload:

@@ -171,8 +171,10 @@ class Tenancy(NamedTuple):
     members: dict[str, str]
     """The workloads that it stands for, by their names in a result."""
     place: int
-    shares: tuple[tuple[ServerShare, ...], ...]
-    """By the mix's tenant, one for each of its equal members. Its own are at that place."""
+    shares: tuple[ServerShare, ...]
+    """Those of all the mix's tenants, with its own at that place."""
+    alike: tuple[int, ...]
+    """These are the places of those that are the same job as this one, with its own."""
 
 
 class BaseWorkload(Section):
@@ -191,7 +193,7 @@ class BaseWorkload(Section):
     @property
     def first_server(self) -> int:
         """Where the packed job begins."""
-        return own.shares[own.place][0].first_server if (own := self._tenancy) else 0
+        return own.shares[own.place].first_server if (own := self._tenancy) else 0
 
     def as_tenant(self, tenancy: Tenancy) -> Self:
         """The same job, with this part in a mix."""

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from fabricsearch.campaign.layout import server_shares
+from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.fabric.cable_list import CheckedLinks, some, spare_gpus
 from fabricsearch.fabric.cable_rows import shown
@@ -31,10 +31,11 @@ class NewLinks(CheckedLinks):
         for workload in jobs_of(self._campaign) if self._campaign else ():
             assert self._campaign
             cluster = self._campaign.cluster
-            for first, gpus, used, _ in server_shares(workload, cluster):
-                places = (divmod(gpu, cluster.gpus_per_server) for gpu in missing)
-                if any(0 <= (n - first) * used + gpu < gpus for n, gpu in places if gpu < used):
-                    return False
+            used = gpus_used_per_server(workload, cluster)
+            places = (divmod(gpu, cluster.gpus_per_server) for gpu in missing)
+            ranks = ((n - workload.first_server) * used + gpu for n, gpu in places if gpu < used)
+            if any(0 <= rank < workload.gpus for rank in ranks):
+                return False
         return super()._are_spare(missing, cabled)
 
     def report_uneven(self, graph: Graph) -> None:

@@ -12,13 +12,11 @@ loses two trays. What the ranks do depends on where the spares are:
   spare one.
 """
 
-from itertools import chain
-
 import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.layout import server_layout, server_shares
+from fabricsearch.campaign.layout import server_layout
 from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.campaign.workload import ServerShare
 from fabricsearch.simulate.workload.traffic import Gpus
@@ -90,15 +88,9 @@ def drained_placement(workload: AnyWorkload, cluster: Cluster, missing: NDArray[
     sites does all this by itself, and keeps the ranks that it has in the packed job. The tenants of
     a mix shift one after another, and never share a server.
     """
-    own, tenancy = server_shares(workload, cluster), workload.tenancy
-    shares = [*chain.from_iterable(tenancy.shares if tenancy else [own])]
-    return np.concatenate([_drained(shares, shares.index(one), cluster, missing) for one in own])
-
-
-def _drained(
-    shares: list[ServerShare], place: int, cluster: Cluster, missing: NDArray[np.intp]
-) -> Gpus:
-    size = cluster.gpus_per_server
+    size, tenancy = cluster.gpus_per_server, workload.tenancy
+    alone = ServerShare(0, workload.gpus, *server_layout(workload, cluster))
+    shares, place = (tenancy.shares, tenancy.place) if tenancy else ((alone,), 0)
     is_out = np.isin(np.arange(cluster.gpus) // cluster.gpus_per_host, missing).reshape(-1, size)
     first, _, used, block = np.array(shares).T
     usable = np.minimum(used, (size - is_out.sum(axis=1))[:, None] // block * block)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.layout import server_shares
+from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -109,9 +109,7 @@ def one_round(traffic: Traffic) -> tuple[Round, ...]:
 def placement(workload: AnyWorkload, cluster: Cluster) -> Gpus:
     """The GPU of each rank of the packed job."""
     servers = np.arange(cluster.gpus, dtype=np.int32).reshape(-1, cluster.gpus_per_server)
-    *earlier, last = server_shares(workload, cluster)
-    gpus = [servers[own.first_server :, : own.used].ravel()[: own.gpus] for own in earlier]
-    return np.concatenate([*gpus, servers[last.first_server :, : last.used].ravel()])
+    return servers[workload.first_server :, : gpus_used_per_server(workload, cluster)].ravel()
 
 
 def shuffled_gpus(cluster: Cluster, shuffle: int) -> Gpus:
