@@ -14,7 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.simulate.damage import damaged_fabric, with_switches_down
+from fabricsearch.simulate.damage import without_switch
 from fabricsearch.simulate.pieces import Outcome, Spread
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.screen.jobs import ScreenedJob
@@ -86,8 +86,7 @@ def with_worst(
 
 
 def _without(screen: Screen, node: int) -> Screen:
-    whole = screen.fabric
-    damaged = damaged_fabric(whole, with_switches_down(whole.graph, [whole.graph_node(node)]))
+    damaged = without_switch(screen.fabric, node)
     return Screen(damaged, screen.cluster, partial(_here, screen.spread))
 
 

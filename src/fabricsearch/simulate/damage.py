@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fabricsearch.fabric.compact import compact_of
-from fabricsearch.fabric.cut_off import live_ports
+from fabricsearch.fabric.compact import ServerClasses, SwitchLinks, compact_of, joined
+from fabricsearch.fabric.cut_off import Flags, live_ports
 from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.reach import Reach
 from fabricsearch.simulate.routing.fabric import Fabric, fabric_of
@@ -39,6 +39,61 @@ def _in_their_positions(whole: Fabric, fabric: Fabric, damaged: Graph) -> Indice
     held = keys(members.repeat(np.diff(servers.first_row)), servers.leaf, servers.gbps)
     row = np.searchsorted(held, keys(members[:, None], fabric.node_of[leaf], gbps))
     return np.ascontiguousarray(np.where(is_up, row, NONE - gbps)[:, is_up.any(axis=0)], np.int32)
+
+
+def without_switch(whole: Fabric, node: int) -> Fabric:
+    """`damaged_fabric` for one node of the network, without making a graph of single GPUs.
+
+    A leaf that is down becomes the first of the other switches.
+    """
+    compact, name = whole.compact, np.arange(whole.compact.switch_count, dtype=np.int32)
+    servers, rows = compact.servers, whole.port_rows
+    if node < compact.leaves:
+        name[node + 1 : compact.leaves] -= 1
+        name[node], is_up = compact.leaves - 1, servers.leaf != node
+        moved = np.where(is_up, _kept_before(is_up)[:-1], NONE - servers.gbps)
+        rows = np.where(rows > NONE, moved[np.maximum(rows, 0)], rows)
+        servers = _classes_without(servers, node, name)
+    switches = _links_without(compact.switches, node, name)
+    left = joined(compact.gpus, compact.server_gpus, servers, switches)
+    fabric = Fabric(left, whole.forwarding, "best", whole.detours)
+    if whole.by_position:
+        fabric.port_rows = np.ascontiguousarray(rows[:, (rows > NONE).any(axis=0)])
+        fabric.by_position = fabric.port_rows.shape[1] > 1
+    return fabric
+
+
+def _classes_without(servers: ServerClasses, leaf: int, name: Indices) -> ServerClasses:
+    is_up, is_kept = servers.leaf != leaf, servers.place_leaf != leaf
+    places, classes = _kept_before(is_kept), len(servers.size)
+    rows = np.diff(servers.first_row[:: len(servers.first_row[1:]) // classes])
+    first_place = servers.first_place[:-1].repeat(rows)
+    return servers._replace(
+        first_row=_kept_before(is_up)[servers.first_row],
+        leaf=name[servers.leaf[is_up]],
+        gbps=servers.gbps[is_up],
+        links=servers.links[is_up],
+        place=(places[first_place + servers.place] - places[first_place])[is_up],
+        first_place=places[servers.first_place],
+        place_leaf=name[servers.place_leaf[is_kept]],
+    )
+
+
+def _links_without(links: SwitchLinks, switch: int, name: Indices) -> SwitchLinks:
+    """The other switches must keep their order under their new names."""
+    is_up = links.peer != switch
+    is_up[links.first[switch] : links.first[switch + 1]] = False
+    edges, first = _kept_before(is_up), np.zeros_like(links.first)
+    first[name + 1] = np.diff(edges[links.first])
+    peer, gbps, parallel, opposite = (column[is_up] for column in links[1:])
+    return SwitchLinks(first.cumsum(dtype=np.int32), name[peer], gbps, parallel, edges[opposite])
+
+
+def _kept_before(is_kept: Flags) -> Indices:
+    """For each item, and for the end, this counts the earlier items that are kept."""
+    counts = np.zeros(len(is_kept) + 1, np.int32)
+    is_kept.cumsum(out=counts[1:])
+    return counts
 
 
 def with_links_down(
