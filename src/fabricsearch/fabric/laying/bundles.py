@@ -7,7 +7,7 @@ The programme only counts those legs. Here links that really meet are found.
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import replace
-from itertools import islice, repeat
+from itertools import islice
 from operator import le
 from typing import Literal, NamedTuple
 
@@ -15,12 +15,13 @@ import numpy as np
 
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.laying.columns import distinct, members_of
+from fabricsearch.fabric.laying.columns import distinct, kinds_in, members_of, places
 from fabricsearch.fabric.laying.draft import Draft, Runs
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.wanted import sums
 from fabricsearch.fabric.pricing.ways import Line, Way
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.sorting import numbered_rows, sorted_rows
 
 Shape = tuple[tuple[int, int], tuple[int, int]]
 """A way's legs and its widths."""
@@ -34,7 +35,6 @@ _LOOKS = 50_000
 class _Connector(NamedTuple):
     peers: list[int]
     steps: int
-    ends: list[int]
 
 
 class Bundles(NamedTuple):
@@ -76,7 +76,7 @@ def bundled(
     length = draft.column([way.steps for way in draft.ways]) * ~is_single
     level = np.append(tier, 0).take(runs.ends[0])
     in_cage = np.bincount(draft.cage).take(draft.cage)
-    for links in members_of(distinct(level, runs.gbps)[0].of) if mixing == "singles" else ():
+    for links in members_of(kinds_in(level, runs.gbps).of) if mixing == "singles" else ():
         if (own := shape[links]).max() >= 0:
             used = enumerate(np.bincount(own[own >= 0]).tolist())
             *_, usual = max((shapes[at][0] != (1, 1), n, at) for at, n in used if n)
@@ -104,7 +104,7 @@ def bundled(
                 else _in_hosts(draft, links)
             )
             _pack(found, near, runs, length, shapes[at], full)
-    in_turn = np.lexsort((length, found.bundle))
+    in_turn = sorted_rows(found.bundle, length)
     longest = np.empty_like(in_turn)
     longest[found.bundle[in_turn]] = in_turn
     own = longest[found.bundle]
@@ -112,46 +112,48 @@ def bundled(
     return found
 
 
-def _in_hosts(draft: Draft, links: Integers) -> list[list[int]]:
-    connectors = defaultdict(list)
-    places = (draft.slot // draft.width)[links].tolist()
-    for link, cage, place in zip(links.tolist(), draft.cage[links].tolist(), places, strict=True):
-        connectors[cage, place].append(link)
-    return [*connectors.values()]
+def _in_hosts(draft: Draft, links: Integers) -> Integers:
+    """Return a row of ends for each of the hosts' connectors."""
+    connector = numbered_rows(draft.cage[links], draft.slot[links] // draft.width[links])[0]
+    return _table(links, connector, len(links))
 
 
-def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> list[list[int]]:
-    """The ends in each connector on the near side, so that like connectors can fill an assembly.
+def _table(ends: Integers, group: Integers, width: int) -> Integers:
+    """Put each group's ends in rows of up to this width, in turn. Short rows are filled with -1."""
+    in_turn = sorted_rows(group)
+    place = places(group[in_turn]) % width
+    row = np.cumsum(place == 0) - 1
+    table = np.full((row[-1] + 1, place.max() + 1), -1)
+    table[row, place] = ends[in_turn]
+    return table
+
+
+def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> Integers:
+    """Return a row of ends for each connector on the near side, so that like ones fill an assembly.
 
     Each switch in turn takes the partners that have most peers in common with it, the nearest
     first, and they part those peers alike. The near end is the low one, unless links `may_turn`.
     """
-    ends = links = links[np.argsort(-runs.steps[links], kind="stable")]
-    own, others = runs.ends[:, links]
-    if may_turn:
-        ends = np.column_stack((links, links + len(runs.steps))).ravel()
-        own, others = runs.ends[:, links].T.ravel(), runs.ends[::-1, links].T.ravel()
-    near, far = (np.unique(each, return_inverse=True)[1] for each in (own, others))
-    left = sums((far, near), (far.max() + 1, near.max() + 1)).astype(np.int16)
-    stacks = defaultdict[tuple[int, int], list[int]](list)
-    for end, switch, peer in zip(ends.tolist(), near.tolist(), far.tolist(), strict=True):
-        stacks[switch, peer].append(end)
-    steps, (legs, (width, far_width)), found = runs.steps.tolist() * 2, shape, list[list[int]]()
-
-    def take(switch: int, peers: list[int]) -> None:
-        np.subtract.at(left[:, switch], peers, 1)
-        found.extend(_chunks([stacks[switch, peer].pop() for peer in peers], width))
-        for peer in peers if may_turn else ():
-            left[switch, peer] -= 1
-            stacks[peer, switch].pop()
-
-    def by_length(team: list[int], peers: Integers) -> list[int]:
-        own = peers.tolist()
-        lengths = ([steps[stacks[switch, peer][0]] for peer in own] for switch in team)
-        return [peer for _, peer in sorted(zip(map(max, *lengths, repeat(0)), own, strict=True))]
-
+    links, (legs, (width, far_width)) = links[sorted_rows(-runs.steps[links])], shape
+    low, high = runs.ends[:, links]
     if legs == (1, 1):
-        return [each for own in stacks.values() for each in _chunks(own, width)]
+        return _table(links, numbered_rows(low, high)[0], width)
+    own, others = (np.append(low, high), np.append(high, low)) if may_turn else (low, high)
+    near, far = (numbered_rows(each)[0] for each in (own, others))
+    left = sums((far, near), (far.max() + 1, near.max() + 1)).astype(np.int16)
+    longest, taken = np.zeros(left.shape, np.int32), list[tuple[int, Integers]]()
+    np.maximum.at(longest, (far, near), np.resize(runs.steps[links].astype(np.int32), len(far)))
+
+    def take(switch: int, peers: Integers) -> None:
+        laid = np.bincount(peers, minlength=len(left))
+        left[:, switch] -= laid
+        if may_turn:
+            left[switch] -= laid
+        taken.append((switch, peers))
+
+    def by_length(team: list[int], peers: Integers) -> Integers:
+        return peers.take(longest[peers[:, None], team].max(axis=1).argsort(kind="stable"))
+
     for size in range(min(legs[0], far_width), 1, -1):
         for switch in range(left.shape[1]):
             while len(peers := _common(left, team := [switch], size, width)):
@@ -160,11 +162,14 @@ def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> list[l
                     take(each, whole)
     for switch in np.flatnonzero(left.any(axis=0)).tolist():
         take(switch, by_length([switch], np.arange(len(left)).repeat(left[:, switch])))
-    return found
-
-
-def _chunks(ends: list[int], size: int) -> list[list[int]]:
-    return [ends[at : at + size] for at in range(0, len(ends), size)]
+    turn = np.arange(len(taken)).repeat([len(peers) for _, peers in taken])
+    taker, peer = np.take([at for at, _ in taken], turn), np.concatenate([p for _, p in taken])
+    pairs = (np.minimum(taker, peer), np.maximum(taker, peer)) if may_turn else (taker, peer)
+    have = np.sort([low, high], axis=0) if may_turn else (low, high)
+    link = np.empty_like(links)  # Each pair of switches gives up its shortest link first.
+    link[sorted_rows(*pairs)] = links[sorted_rows(*have, -np.arange(len(links)))]
+    at_high = own[numbered_rows(own)[1]][taker] != runs.ends[0, link]
+    return _table(link + len(runs.steps) * at_high, turn, width)
 
 
 def _common(left: Integers, team: list[int], size: int, least: int) -> Integers:
@@ -181,51 +186,58 @@ def _common(left: Integers, team: list[int], size: int, least: int) -> Integers:
 
 def _pack(
     found: Bundles,
-    connectors: list[list[int]],
+    connectors: Integers,
     runs: Runs,
     length: Integers,
     shape: Shape,
     full: Set[int],
 ) -> None:
     """Connectors that go to the same switches fill assemblies, from the shortest up."""
-    count, peer = len(length), runs.ends[::-1].ravel().tolist()
-    steps, phase = length.tolist() * 2, runs.phase.tolist() * 2
-    keyed = [
-        (sorted([peer[end] for end in own]), max([steps[end] for end in own]), phase[own[0]], own)
-        for own in connectors
-    ]
-    ends, bundle, near, far = [], [], [], []
-    for assembly in _assemblies(sorted(keyed), shape, full):
-        legs = defaultdict[int, list[int]](list)
-        for own in assembly:
-            for end in own:
-                (held := legs[peer[end]]).append(end)
-                far.append(held[(len(held) - 1) // shape[1][1] * shape[1][1]])
-            ends += own
-            near += own[:1] * len(own)
-            bundle += assembly[0][:1] * len(own)
+    count, peer, is_used = len(length), runs.ends[::-1].ravel(), connectors >= 0
+    last = np.iinfo(peer.dtype).max
+    peers = np.sort(np.where(is_used, peer[connectors], last), axis=1)
+    peers[peers == last] = -1
+    steps, first = (length[connectors % count] * is_used).max(axis=1), connectors[:, 0]
+    in_turn = sorted_rows(*peers.T, steps, runs.phase[first % count], first)
+    members, assembly = _assemblies(peers[in_turn], steps[in_turn], shape, full)
+    table = connectors[in_turn[members]]
+    row, column = np.nonzero(table >= 0)
+    ends, at = table[row, column], np.arange(len(row))
+    leg = numbered_rows(assembly[row], peer[ends])[0]
+    by_leg, far = sorted_rows(leg), np.empty_like(ends)
+    far[by_leg] = ends[by_leg[at - places(leg[by_leg]) % shape[1][1]]]
     side, links = np.divmod(ends, count)
-    found.bundle[links], found.is_turned[links] = np.remainder(bundle, count), side
-    found.connector[side, links] = near
-    found.connector[1 - side, links] = np.add(far, count) % (2 * count)
+    found.bundle[links] = ends[at - places(assembly[row])] % count
+    found.is_turned[links] = side
+    found.connector[side, links] = table[row, 0]
+    found.connector[1 - side, links] = (far + count) % (2 * count)
 
 
 def _assemblies(
-    keyed: list[tuple[list[int], int, int, list[int]]], shape: Shape, full: Set[int]
-) -> Iterator[list[list[int]]]:
-    """Like connectors fill whole assemblies. What they leave over shares the legs that are free."""
-    (legs, (_, width)), alike = shape, defaultdict[tuple[int, ...], list[_Connector]](list)
-    for peers, steps, _, own in keyed:
-        alike[tuple(peers)].append(_Connector(peers, steps, own))
-    left = list[_Connector]()
-    for key, every in alike.items():
-        most = next(n for n in range(legs[0], 0, -1) if n == 1 or _legs(key * n, width) <= legs[1])
-        rest = len(every) % most
-        yield from (
-            [each.ends for each in every[at : at + most]] for at in range(rest, len(every), most)
-        )
-        left += every[:rest]
-    yield from _gathered(left, shape, full)
+    peers: Integers, steps: Integers, shape: Shape, full: Set[int]
+) -> tuple[Integers, Integers]:
+    """Like connectors fill whole assemblies. What they leave over shares the legs that are free.
+
+    Each connector has a row of `peers`, and those ascend. Returns the connectors, assembly by
+    assembly, and the number of each one's assembly.
+    """
+    (legs, (_, width)), (kind, example) = shape, numbered_rows(*peers.T)
+    own = peers[example]
+    links = (own[:, :, None] == own[:, None]).sum(axis=2) * (own >= 0)
+    links[:, 1:] *= own[:, 1:] != own[:, :-1]
+    most = np.ones(len(own), np.int64)
+    for number in range(2, legs[0] + 1):
+        most += (-(-links * number // width)).sum(axis=1) <= legs[1]
+    place = places(kind) - (np.bincount(kind) % most)[kind]
+    alike, left = np.flatnonzero(place >= 0), np.flatnonzero(place < 0)
+    rows = zip(peers[left].tolist(), steps[left].tolist(), strict=True)
+    rest = [_Connector([peer for peer in row if peer >= 0], length) for row, length in rows]
+    gathered = [
+        (each, not at) for some in _gathered(rest, shape, full) for at, each in enumerate(some)
+    ]
+    members, opens = np.array(gathered, np.int64).reshape(-1, 2).T
+    is_first = np.append(place[alike] % most[kind[alike]] == 0, opens)
+    return np.append(alike, left[members]), is_first.cumsum()
 
 
 def _legs(peers: Iterable[int], width: int) -> int:
@@ -233,9 +245,7 @@ def _legs(peers: Iterable[int], width: int) -> int:
     return sum(ceil_div(links, width) for links in Counter(peers).values())
 
 
-def _gathered(
-    connectors: list[_Connector], shape: Shape, full: Set[int]
-) -> Iterator[list[list[int]]]:
+def _gathered(connectors: list[_Connector], shape: Shape, full: Set[int]) -> Iterator[list[int]]:
     """Each assembly grows by the connector that takes fewest new legs, and is most alike in length.
 
     It looks at those that go where it has a leg with lanes to spare, and at the next in turn.
@@ -252,7 +262,8 @@ def _gathered(
     for first in range(len(connectors)):
         assembly, peers, at = [], list[int](), first if first in left else None
         while at is not None:
-            assembly.append((own := left.pop(at)).ends)
+            assembly.append(at)
+            own = left.pop(at)
             for peer in own.peers:
                 going_to[peer].pop(at, None)
             if len(assembly) == legs[0]:
@@ -278,13 +289,13 @@ def slimmed(draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue) ->
     links = np.flatnonzero(draft.column([way.is_shuffle for way in draft.ways]))
     if not len(links):
         return draft
-    each, turned = distinct(bundles.bundle[links])[0], bundles.is_turned[links]
+    each, turned = kinds_in(bundles.bundle[links]), bundles.is_turned[links]
     most = np.zeros((5, len(each.size)), np.int64)
-    np.maximum.at(most[4], each.of, runs.steps[links])
+    np.maximum.at(most[4], each.of, runs.steps[links].astype(np.int64))
     for side in 0, 1:
-        connectors = distinct(bundles.connector[side ^ turned, links])[0]
+        connectors = kinds_in(bundles.connector[side ^ turned, links])
         np.add.at(most[side], each.of[connectors.example], 1)
-        np.maximum.at(most[2 + side], each.of[connectors.example], connectors.size)
+        np.maximum.at(most[2 + side], each.of[connectors.example], connectors.size.astype(np.int64))
     kinds, table = distinct(draft.way[links[each.example]], *most)
     found, numbers = replace(draft, ways=[*draft.ways], way=draft.way.copy()), []
     for at, near, far, near_links, far_links, steps in table:

@@ -1,29 +1,33 @@
 """Group the rows of columns that have every link. These need no compiler, as an export has none."""
 
+from itertools import pairwise
+
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.numbering import Kinds
+from fabricsearch.fabric.sorting import numbered_rows, sorted_rows, starts
+
+
+def kinds_in(*columns: Integers) -> Kinds:
+    """Return the kinds of the rows that these columns make, in ascending order."""
+    of, example = numbered_rows(*columns)
+    return Kinds(*(each.astype(np.int32) for each in (of, example, np.bincount(of))))
 
 
 def distinct(*columns: Integers) -> tuple[Kinds, list[list[int]]]:
-    """The kinds of the rows that these columns make, in ascending order, and each kind's row."""
-    key = np.zeros(len(columns[0]), np.int64)
-    for column in columns:
-        if key.max(initial=0) >= 2**31:
-            key = np.unique(key, return_inverse=True)[1]
-        key = key * (int(column.max(initial=0)) + 2) + column + 1
-    _, example, of, size = np.unique(key, True, True, True)
-    rows = np.array([column[example] for column in columns], np.int64).T.tolist()
-    return Kinds(*(each.astype(np.int32) for each in (of, example, size))), rows
+    """Return the same, and each kind's row."""
+    kinds = kinds_in(*columns)
+    return kinds, np.array([own[kinds.example] for own in columns], np.int64).T.tolist()
 
 
 def members_of(group: Integers) -> list[Integers]:
     """Those of each group from 0 to the last, in ascending order."""
-    in_turn = np.argsort(group, kind="stable")
-    return [*np.split(in_turn, np.bincount(group).cumsum())[:-1]]
+    in_turn, ends = sorted_rows(group), np.bincount(group).cumsum().tolist()
+    return [in_turn[start:end] for start, end in pairwise([0, *ends])]
 
 
 def places(groups: Integers) -> Integers:
     """Each one's place in its group, if they come in the order of their groups."""
-    return np.arange(len(groups)) - groups.searchsorted(groups)
+    at = np.arange(len(groups))
+    return at - np.maximum.accumulate(at * starts(groups))

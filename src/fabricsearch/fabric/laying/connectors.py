@@ -6,10 +6,11 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.laying.bundles import Bundles, is_bundled
-from fabricsearch.fabric.laying.columns import distinct, places
+from fabricsearch.fabric.laying.columns import distinct, kinds_in, places
 from fabricsearch.fabric.laying.draft import Draft, Runs
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.ways import Line
+from fabricsearch.fabric.sorting import sorted_rows
 
 
 class Connected(NamedTuple):
@@ -30,20 +31,20 @@ def connected(draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue) 
     links, is_fixed = np.arange(count), draft.column([*map(is_bundled, ways)]).astype(bool)
     connector = np.where(is_fixed, bundles.connector, np.array([links, links + count]))
     is_wide = draft.column([way.widths[0] > 1 for way in ways])[: len(draft.cage)]
-    hosts = distinct(draft.cage, draft.slot // np.where(is_wide, draft.width, 1))[0]
+    hosts = kinds_in(draft.cage, draft.slot // np.where(is_wide, draft.width, 1))
     connector[0, : len(draft.cage)] = hosts.example[hosts.of]
     width = np.array([draft.column([way.widths[side] for way in ways]) for side in (0, 1)])
     side, link = np.nonzero((width > 1) & ~is_fixed & (runs.ends >= 0))
     if len(link):
         lines = [way.line for way in ways]
         fibre, size = draft.column([*map(lines.index, lines)])[link], width[side, link]
-        kind = distinct(runs.ends[side, link], fibre, runs.gbps[link], size)[0].of
-        in_turn = np.lexsort((runs.ends[1 - side, link], runs.phase[link], kind))
+        kind = kinds_in(runs.ends[side, link], fibre, runs.gbps[link], size).of
+        in_turn = sorted_rows(kind, runs.phase[link], runs.ends[1 - side, link])
         side, link, place = side[in_turn], link[in_turn], places(kind[in_turn]) % size[in_turn]
         connector[side, link] = (side * count + link)[np.arange(len(link)) - place]
     centre = np.where(width[1] > 1, connector[1], connector[0]) % count
     assembly = np.where(is_fixed, bundles.bundle, centre)
-    kinds = distinct(connector.ravel())[0]
+    kinds = kinds_in(connector.ravel())
     is_metered = draft.column([bool(way.line.part.cost_per_step) for way in ways])
     lines = [way.line for way in ways]
     line, table = distinct(draft.column([*map(lines.index, lines)]), runs.steps * is_metered)
@@ -65,7 +66,7 @@ def _legs(
         ends = (-1, -1) if each.medium.is_cable else known[each.line.part]
         firsts.append(ends if ends[0] < 0 else (0, ends[0])[:: 1 if each.legs == ends else -1])
     first = np.array(firsts)[way, side]
-    in_turn = np.lexsort((first, assembly))
+    in_turn = sorted_rows(assembly, first)
     leg = first.copy()
     leg[in_turn] += places((assembly * (first.max() + 2) + first)[in_turn])
     return np.where(first < 0, -1, leg)

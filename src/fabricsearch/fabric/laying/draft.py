@@ -9,13 +9,14 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from fabricsearch.fabric.graph import Graph, Integers
-from fabricsearch.fabric.laying.columns import distinct, members_of, places
+from fabricsearch.fabric.laying.columns import distinct, kinds_in, members_of, places
 from fabricsearch.fabric.positions import leaf_order
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part
 from fabricsearch.fabric.pricing.programme import Terms, Values, total_of
 from fabricsearch.fabric.pricing.statement import CageClass, Caged, Statement
 from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.pricing.ways import Line, Need, Way
+from fabricsearch.fabric.sorting import sorted_rows
 
 T = TypeVar("T")
 _GOLDEN = 2654435769
@@ -47,7 +48,7 @@ def runs_of(wanted: Wanted, graph: Graph, catalogue: Catalogue) -> Runs:
     )
     shape = (len(plan.places.row),) * 2 + (len(catalogue.speeds),)
     names = np.ravel_multi_index(plan.trunks[:3], shape)
-    speed, by_name = np.searchsorted(catalogue.speeds, graph.gbps), np.argsort(names, kind="stable")
+    speed, by_name = np.searchsorted(catalogue.speeds, graph.gbps), sorted_rows(names)
     own = np.ravel_multi_index((node[graph.a], node[graph.b], speed), shape)
     trunk = by_name[np.searchsorted(names[by_name], own)].repeat(graph.links)
     a, b, gbps = (column.repeat(graph.links) for column in graph[2:5])
@@ -55,7 +56,7 @@ def runs_of(wanted: Wanted, graph: Graph, catalogue: Catalogue) -> Runs:
     position = leaf_order(wanted.compact, catalogue.pairs_by_position)[leaf]
     port = np.arange(len(gpu)) - gpu.searchsorted(gpu)
     of_port = np.full((gpus, port.max() + 1), -1)
-    of_port[gpu, port] = np.lexsort((leaf, position, gbps[: len(gpu)], gpu))
+    of_port[gpu, port] = sorted_rows(gpu, gbps[: len(gpu)], position, leaf)
     ends = np.maximum(np.array([a, b], np.int64) - gpus, -1)
     return Runs(ends, gbps, plan.steps[trunk], wanted.timed().of_trunk[trunk], trunk, of_port)
 
@@ -144,7 +145,7 @@ def draft_of(
         straight = [way.widths[0] for way, t in shares if way.is_straight and total_of(t, values)]
         if straight:  # Those come first, and take whole fibres' links from each trunk in turn.
             turn = places(between[links]) // max(straight)
-            links = links[np.lexsort((between[links] * _GOLDEN % 2**32 * is_spread, turn))]
+            links = links[sorted_rows(turn, between[links] * _GOLDEN % 2**32 * is_spread)]
             shares = sorted(shares, key=lambda each: -each[0].is_straight * each[0].widths[0])
         for way, own in dealt(links + hosts, shares, is_spread and not straight):
             lay(own, way)
@@ -181,10 +182,10 @@ def draft_of(
     widths = np.array([draft.column([way.widths[at] for way in draft.ways]) for at in (0, 1)])
     for key in ends.keys() & statement.widths.keys():
         members = np.concatenate(ends[key])
-        members = members[np.argsort(runs.ends[side[members], link[members]], kind="stable")]
+        members = members[sorted_rows(runs.ends[side[members], link[members]])]
         for narrower, own in dealt(members, sorted(statement.widths[key], reverse=True), False):
             widths[side[own], link[own]] = narrower
-    connector = distinct(draft.cage, draft.slot // draft.width)[0]
+    connector = kinds_in(draft.cage, draft.slot // draft.width)
     narrowest = widths[1, connector.example]  # A host's connector is one leg of one assembly.
     np.minimum.at(narrowest, connector.of, widths[1, :hosts])
     is_shared = widths[0, :hosts] > 1

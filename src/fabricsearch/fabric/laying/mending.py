@@ -5,7 +5,7 @@ So three of its copper links take the way of its longer ones. That may leave the
 which are then mended in turn. A link goes back to a way that it has left only if a switch is stuck.
 """
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from functools import cache, partial
 from typing import NamedTuple
@@ -16,18 +16,29 @@ from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.laying.bundles import Bundles, is_bundled
 from fabricsearch.fabric.laying.columns import distinct, members_of
 from fabricsearch.fabric.laying.draft import Draft, Runs
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part
-from fabricsearch.fabric.pricing.ways import Line, Medium, Need, Way, Ways
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.ways import Way, Ways
+from fabricsearch.fabric.sorting import sorted_rows
 
 _MOST_TRIES, _TRIES_A_LINK = 400_000, 40
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
 _NO_PLUG = 2**20
 """The cages that are counted for a connector which a model cannot take."""
 
-Load = Counter[tuple[int, int]]
-"""By way and side, a switch's links, or its connectors if the way is bundled."""
+_End = tuple[int, int]
+"""A way and a side."""
+Load = defaultdict[_End, int]
+"""A switch's links, or its connectors if the way is bundled."""
 _Lack = tuple[int, int, int]
+
+
+class _Seat(NamedTuple):
+    """A cage holds `size` such connectors. Up to `width` ends of one `sort` share a splitter's."""
+
+    medium: int
+    size: int
+    width: int
+    sort: int
 
 
 class _Unit(NamedTuple):
@@ -36,6 +47,7 @@ class _Unit(NamedTuple):
     links: list[int]
     ends: list[tuple[int, int, int, bool]]
     """For each end in a switch: its link, switch and side, and whether it opens a connector."""
+    switches: list[int]
     steps: int
     left: set[int]
     """The ways that it has had."""
@@ -51,13 +63,13 @@ class Mender:
         self._unit_of = components(
             len(links), np.append(links, hosts), np.append(bundles.bundle, draft.cage)
         )
-        self._by_unit = np.argsort(self._unit_of, kind="stable")
+        self._by_unit = sorted_rows(self._unit_of)
         self._first = np.append(0, np.bincount(self._unit_of).cumsum())
         self._of_switch = members_of(runs.ends.ravel() + 1)[1:]
         self._tries, self._only_lengthens = 0, False
         self._is_bundled = [*map(is_bundled, draft.ways)]
         self._opens = bundles.connector == np.array([links, links + len(links)])
-        self._loads = [Load() for _ in draft.models]
+        self._loads = [Load(int) for _ in draft.models]
         side, link = np.nonzero(
             (runs.ends >= 0) & (self._opens | ~draft.column(self._is_bundled).astype(bool))
         )
@@ -66,6 +78,8 @@ class Mender:
             self._loads[switch][way, own] = number
         self._unit, self._weight = cache(self._make_unit), cache(self._link_weight)
         self._cages, self._held = cache(self._count_cages), cache(self._ways.held)
+        self._seat, self._sorts = cache(self._seat_of), dict[object, int]()
+        self._models = [tuple(model.name for model in own) for own in draft.models]
         self._may_take = cache(self._check)
         self._excess = [self._need(at, load)[0] for at, load in enumerate(self._loads)]
 
@@ -106,26 +120,33 @@ class Mender:
     def _need(self, switch: int, load: Load) -> _Lack:
         """The cages that it lacks on its best model, which are negative if some are free, and then
         its connectors, and the media that leave a cage partly used."""
-        held = frozenset(each for each in load.items() if each[1])
-        return min(self._cages(model, held) for model in self._draft.models[switch])
+        held = frozenset([each for each in load.items() if each[1]])
+        return self._cages(self._models[switch], held)
 
-    def _count_cages(self, model: Part, load: frozenset[tuple[tuple[int, int], int]]) -> _Lack:
+    def _count_cages(self, models: tuple[str, ...], load: frozenset[tuple[_End, int]]) -> _Lack:
+        return min([self._lack_on(model, load) for model in models])
+
+    def _lack_on(self, model: str, load: frozenset[tuple[_End, int]]) -> _Lack:
         """The connectors of which a cage holds fewest go first, and others take its free places."""
-        seats = Counter[tuple[Need, Line | None]]()
-        for (at, side), number in load:
-            way = self._draft.ways[at]
-            is_centre = way.widths[side] > 1 and not self._is_bundled[at]
-            seats[way.need(side), way.line if is_centre else None] += number
-        connectors = Counter[tuple[Medium, int]]()
-        for (need, splitter), number in seats.items():
-            size = self._held(model.name, need)
-            connectors[need.medium, size] += ceil_div(number, need.width) if splitter else number
-        cages, free = -self._catalogue.cages[model.name].number, Counter[Medium]()
+        seats, connectors = defaultdict[_Seat, int](int), defaultdict[tuple[int, int], int](int)
+        for end, number in load:
+            seats[self._seat(model, end)] += number
+        for (medium, size, width, _), number in seats.items():
+            connectors[medium, size] -= -number // width
+        cages, free = -self._catalogue.cages[model].number, defaultdict[int, int](int)
         for (medium, size), number in sorted(connectors.items()):
-            new = ceil_div(max(0, number - free[medium]), size) if size else 0
+            new = -(min(0, free[medium] - number) // size) if size else 0
             free[medium] += new * size - number * bool(size)
             cages += new if size else number * _NO_PLUG
-        return cages, connectors.total(), len(+free)
+        return cages, sum(connectors.values()), sum(map(bool, free.values()))
+
+    def _seat_of(self, model: str, end: _End) -> _Seat:
+        (at, side), sorts = end, self._sorts
+        need = (way := self._draft.ways[at]).need(side)
+        is_centre = need.width > 1 and not self._is_bundled[at]
+        keys = need.medium, (need, is_centre and way.line)
+        medium, sort = (sorts.setdefault(key, len(sorts)) for key in keys)
+        return _Seat(medium, self._held(model, need), need.width if is_centre else 1, sort)
 
     def _moves(self, switch: int) -> Iterator[tuple[tuple[float, ...], int, list[int]]]:
         """For each way and another, the fewest units whose change leaves the switch needing less.
@@ -157,47 +178,55 @@ class Mender:
     def _least_move(
         self, switch: int, units: list[int], new: int, before: _Lack
     ) -> tuple[tuple[float, ...], int, list[int]] | None:
-        load, taken, cost, steps = self._loads[switch].copy(), [], 0.0, self._draft.ways[new].steps
+        load, taken, steps = self._loads[switch].copy(), [], self._draft.ways[new].steps
         for at in units:
             unit, self._tries = self._unit(at), self._tries - 1
             is_new = new not in unit.left or self._only_lengthens
             if unit.steps <= steps and is_new and self._may_take(at, new):
-                for end, key, change in self._changes(unit, new):
-                    load[key] += change * (end == switch)
-                cost += sum(self._weight(new) - self._weight(self._way[i]) for i in unit.links)
+                for end in unit.ends:
+                    if end[1] == switch:
+                        self._shift(load, end, new)
                 taken.append(at)
                 if (after := self._need(switch, load)) < before:
+                    cost = sum(self._extra_weight(each, new) for each in taken)
                     harm = sum(self._harm(switch, each) for each in taken)
                     return (after[0] == before[0], abs(cost) * 2.0**harm), new, taken
                 if len(taken) == _MOST_UNITS_A_MOVE:
                     break
         return None
 
+    def _extra_weight(self, unit: int, new: int) -> float:
+        links = self._unit(unit).links
+        return sum(self._weight(new) - self._weight(self._way[link]) for link in links)
+
     def _harm(self, switch: int, unit: int) -> int:
         """A unit is best moved if its other switches are short too, and worst if just full."""
-        others = {end for _, end, _, _ in self._unit(unit).ends if end != switch}
-        return sum((self._excess[end] == 0) - (self._excess[end] > 0) for end in others)
+        harm = 0
+        for end in self._unit(unit).switches:
+            if end != switch and (excess := self._excess[end]) >= 0:
+                harm += -1 if excess else 1
+        return harm
 
-    def _changes(self, unit: _Unit, new: int) -> Iterator[tuple[int, tuple[int, int], int]]:
-        for link, switch, side, opens in unit.ends:
-            for way, change in (self._way[link], -1), (new, 1):
-                if opens or not self._is_bundled[way]:
-                    yield switch, (way, side), change
+    def _shift(self, load: Load, end: tuple[int, int, int, bool], new: int) -> None:
+        """Count one of a unit's ends under the new way, in place of its link's own."""
+        link, _, side, opens = end
+        old = self._way[link]
+        load[old, side] -= opens or not self._is_bundled[old]
+        load[new, side] += opens or not self._is_bundled[new]
 
     def _move(self, at: int, new: int) -> list[int]:
         """Returns the switches that it touches."""
         unit = self._unit(at)
-        for switch, key, change in self._changes(unit, new):
-            self._loads[switch][key] += change
+        for end in unit.ends:
+            self._shift(self._loads[end[1]], end, new)
         for link in unit.links:
             unit.left.add(self._way[link])
             self._way[link] = new
         if unit.links[0] < len(self._draft.width):
             self._draft.width[unit.links] = self._draft.ways[new].widths[0]
-        touched = [*dict.fromkeys(switch for _, switch, _, _ in unit.ends)]
-        for switch in touched:
+        for switch in unit.switches:
             self._excess[switch] = self._need(switch, self._loads[switch])[0]
-        return touched
+        return unit.switches
 
     def _make_unit(self, at: int) -> _Unit:
         links, ends = self._by_unit[self._first[at] : self._first[at + 1]].tolist(), self._runs.ends
@@ -207,16 +236,17 @@ class Mender:
             for side in (0, 1)
             if (switch := ends.item(side, link)) >= 0
         ]
-        return _Unit(links, own, max(map(self._runs.steps.item, links)), set())
+        switches = [*dict.fromkeys([end[1] for end in own])]
+        return _Unit(links, own, switches, max(map(self._runs.steps.item, links)), set())
 
     def _check(self, at: int, new: int) -> bool:
         """Whether the way fits the unit's bundles, and each of its switches and hosts takes it."""
         draft, unit, bundles = self._draft, self._unit(at), self._bundles
-        way, shapes = draft.ways[new], {bundles.shape.item(link) for link in unit.links}
+        way, shapes = draft.ways[new], {*map(bundles.shape.item, unit.links)}
         if self._is_bundled[new] and shapes != {bundles.shapes.index(way[3:])}:
             return False
         for _, switch, side, _ in unit.ends:
-            if not any(self._held(model.name, way.need(side)) for model in draft.models[switch]):
+            if not any(self._seat(model, (new, side)).size for model in self._models[switch]):
                 return False
         if unit.links[0] >= len(draft.cage):
             return True

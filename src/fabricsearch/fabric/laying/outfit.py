@@ -23,6 +23,7 @@ from fabricsearch.fabric.pricing.programme import Programme, Terms, Values, tota
 from fabricsearch.fabric.pricing.terms import cluster_extras
 from fabricsearch.fabric.pricing.wanted import sums
 from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Ways
+from fabricsearch.fabric.sorting import sorted_rows
 from fabricsearch.fabric.tender import Deal
 
 _WORK, _GAP = 1_200_000, 1e-5
@@ -63,7 +64,7 @@ class Outfitter:
         example[ends[::-1]] = np.arange(len(ends))[::-1]
         self._side, self._link = np.divmod(example, len(draft.way))
         self._switch = runs.ends[self._side, self._link]
-        self._phase = np.full(len(load), len(self._worth))
+        self._phase = np.full(len(load), len(self._worth), runs.phase.dtype)
         np.minimum.at(self._phase, ends, np.tile(runs.phase, 2))
         kinds, table = distinct(draft.way[self._link], load)
         needs = [self._rounded(draft.ways[way].need(0)._replace(width=n)) for way, n in table]
@@ -111,7 +112,7 @@ class Outfitter:
     def _install_fixed(self, ledger: Ledger, one: int) -> None:
         """NICs, cables and fibres, each with its first link, and the cluster's extras."""
         laid, runs, floor = self._laid, self._runs, self._catalogue.floor
-        first = np.full(len(laid.line), len(self._worth))
+        first = np.full(len(laid.line), len(self._worth), runs.phase.dtype)
         np.minimum.at(first, laid.assembly, runs.phase)
         own = np.flatnonzero(first < len(self._worth))
         kinds, table = distinct(laid.line[own], first[own])
@@ -134,7 +135,7 @@ class Outfitter:
     ) -> list[tuple[Integers, int, dict[Plug, Terms]]]:
         """For each class of hosts' cages: a row of connectors for each, its phase and its plugs."""
         draft, own = self._draft, np.flatnonzero(self._switch < 0)
-        own = own[np.lexsort((draft.slot[self._link[own]], draft.cage[self._link[own]]))]
+        own = own[sorted_rows(draft.cage[self._link[own]], draft.slot[self._link[own]])]
         place = places(draft.cage[self._link[own]])
         table = np.full(((place == 0).sum(), place.max() + 1), -1)
         table[np.cumsum(place == 0) - 1, place] = own
@@ -185,7 +186,7 @@ class Outfitter:
                 plug[table[start : start + number]] = plugs.setdefault(own, len(plugs))
                 start += number
         peer = self._runs.ends[1 - self._side, self._link]
-        in_turn = np.lexsort((self._link, peer, self._phase, self._need, self._switch))
+        in_turn = sorted_rows(self._switch, self._need, self._phase, peer, self._link)
         first = self._switch[in_turn].searchsorted(np.arange(len(self._draft.models) + 1))
         for members, fitted in cohorts:
             [model] = (each for each, terms in fitted.models.items() if total_of(terms, values))

@@ -14,6 +14,7 @@ from fabricsearch.fabric.laying.outfit import Outfit
 from fabricsearch.fabric.order.record import Ends, Links, Order
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Kind, to_units
 from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, charge, order_of
+from fabricsearch.fabric.sorting import sorted_rows
 from fabricsearch.fabric.tender import Deal
 
 
@@ -40,7 +41,7 @@ def written(
         for plug in outfit.plugs
     ]
     module, width, is_split = np.array(shapes).T[:, outfit.plug[laid.connector]]
-    in_turn = np.argsort(ends := laid.connector.ravel(), kind="stable")
+    in_turn = sorted_rows(ends := laid.connector.ravel())
     in_connector = np.empty_like(ends)
     in_connector[in_turn] = places(ends[in_turn])
     place, is_cable, hosts = outfit.place[laid.connector], laid.leg[0] < 0, len(draft.cage)
@@ -48,11 +49,12 @@ def written(
     is_shared = (np.bincount(draft.cage).take(draft.cage) > 1) & ~is_cable[:hosts]
     lane[0, :hosts] = np.where(is_shared, draft.slot, -1)
     items = _items(outfit, deal, catalogue, campaign)
+    named = {cards: tuple(card.name for card in cards) for cards in {*draft.cards}}
     return Order(
         catalogue.protocol,
         Places(*(each[wanted.racks :] for each in wanted.plan.places)),
         [model.name for model in outfit.models],
-        [tuple([card.name for card in cards]) for cards in draft.cards],
+        [*map(named.__getitem__, draft.cards)],
         [*names],
         Links(part, runs.steps, runs.phase, np.where(is_cable, -1, laid.assembly)),
         Ends(module, outfit.cage[laid.connector], lane, place * ~is_cable, laid.leg),

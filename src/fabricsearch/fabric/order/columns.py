@@ -7,6 +7,7 @@ import numpy as np
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.graph import Integers
+from fabricsearch.fabric.sorting import numbered_rows
 
 
 class FaultyOrder(InputError):
@@ -45,15 +46,7 @@ class Grouped(NamedTuple):
 
 def grouped(*columns: Integers) -> Grouped:
     """The groups of a table's rows."""
-    key, keys = np.zeros(len(columns[0]), np.int64), 1
-    for column in columns:
-        low = int(column.min(initial=0))
-        span = int(column.max(initial=0)) - low + 1
-        if keys * span >= 2**62:
-            key, keys = np.unique(key, return_inverse=True)[1], len(key)
-        key, keys = key * span + (column - low), keys * span
-    _, first, of = np.unique(key, return_index=True, return_inverse=True)
-    return Grouped(of, first)
+    return Grouped(*numbered_rows(*columns))
 
 
 def tallied(*columns: Integers) -> Iterator[tuple[int, ...]]:

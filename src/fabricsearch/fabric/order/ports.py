@@ -7,6 +7,7 @@ from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.positions import leaf_order
+from fabricsearch.fabric.sorting import sorted_rows
 
 
 def single_links(graph: Graph) -> Integers:
@@ -24,7 +25,7 @@ def port_numbers(wiring: Wiring, order: Order, campaign: Campaign) -> Integers:
     of_leaf = leaf_order(wiring.compact, campaign.cluster.port_pairing == "position")
     lane = order.ends.cage * (order.ends.lane.max() + 2) + order.ends.lane
     kind = np.where(device < gpus, np.append(np.zeros(gpus, np.int32), of_leaf)[peer], lane.ravel())
-    in_turn = np.lexsort((peer, kind, np.tile(gbps, 2), device))
-    port, devices = np.empty_like(in_turn), device[in_turn]
-    port[in_turn] = np.arange(len(port)) - np.searchsorted(devices, devices) + 1
+    in_turn = sorted_rows(device, np.tile(gbps, 2), kind, peer)
+    port, laid = np.empty_like(in_turn), np.bincount(device)
+    port[in_turn] = np.arange(1, len(port) + 1) - (laid.cumsum() - laid).repeat(laid)
     return port.reshape(2, -1)

@@ -14,6 +14,7 @@ from fabricsearch.fabric.order.ports import single_links
 from fabricsearch.fabric.order.record import Ends, Links, Order
 from fabricsearch.fabric.pricing.catalogue import Kind, Part, PartKey
 from fabricsearch.fabric.pricing.terms import Item, Status
+from fabricsearch.fabric.sorting import sorted_rows
 
 _LEVEL = 9
 _BYTES_A_LINK, _BYTES_A_DEVICE, _BYTES_OF_LINES = 56, 512, 2**25
@@ -57,7 +58,7 @@ def packed(order: Order, graph: Graph) -> bytes:
     columns = []
 
     def write(name: str, keys: tuple[Integers, ...]) -> Integers:
-        column, in_turn = named[name].ravel(), np.lexsort(keys[::-1])
+        column, in_turn = named[name].ravel(), sorted_rows(*keys)
         stored = _back_to_first(column[in_turn]) if name == "assembly" else column[in_turn]
         steps = np.diff(stored, prepend=0)
         zigzag = (2 * abs(steps) - (steps < 0)).astype("<u4")
@@ -86,7 +87,7 @@ def unpacked(data: bytes, graph: Graph) -> Order:
             zigzag = planes.T.copy().view("<u4").ravel().astype(np.int64)
             values = np.where(zigzag & 1, ~(zigzag >> 1), zigzag >> 1).cumsum()
             column = np.empty_like(values)
-            column[np.lexsort(keys[::-1])] = _firsts(values) if name == "assembly" else values
+            column[sorted_rows(*keys)] = _firsts(values) if name == "assembly" else values
             return column
 
         columns = _each_column(graph, len(stored.lines), stored.is_by_distance, read)
