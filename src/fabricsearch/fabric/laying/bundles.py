@@ -152,7 +152,8 @@ def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> Intege
         taken.append((switch, peers))
 
     def by_length(team: list[int], peers: Integers) -> Integers:
-        return peers.take(longest[peers[:, None], team].max(axis=1).argsort(kind="stable"))
+        in_turn: Integers = longest[peers[:, None], team].max(axis=1).argsort(kind="stable")
+        return peers[in_turn]
 
     for size in range(min(legs[0], far_width), 1, -1):
         for switch in range(left.shape[1]):
