@@ -140,7 +140,7 @@ def test_the_plot_describes_opens_and_zooms(page, show):
     dots.last.hover(force=True)
     expect(page.locator("#tip")).to_contain_text("00000003")
     dots.last.click(force=True)
-    expect(page.locator(".design")).to_contain_text("fabricsearch explain . 00000003")
+    expect(page.locator(".design")).to_contain_text(f"fabricsearch explain {STATUS.id} 00000003")
     page.get_by_role("button", name="Zoom out").click()
     expect(dots).to_have_count(5)
 

@@ -4,6 +4,7 @@ import csv
 import io
 import math
 from collections.abc import Callable, Iterable, Sequence
+from decimal import Decimal
 
 from fabricsearch.campaign.harmless import inert as inert
 from fabricsearch.campaign.harmless import printable as printable
@@ -28,6 +29,12 @@ def money(amount: float) -> str:
         places = 3 - math.floor(math.log10(abs(amount)))
         return f"{amount:,.{places + (places == 3)}f}"  # 1.234 could be read as thousands.
     return f"{amount:,.0f}"
+
+
+def exact_places(amounts: Iterable[Decimal]) -> int:
+    """Return the decimal places that show all of a bill's amounts alike, and each exactly."""
+    places = max((len(f"{each:f}".partition(".")[2].rstrip("0")) for each in amounts), default=0)
+    return max(2, places) if places else 0
 
 
 def resilience(score: float) -> str:

@@ -94,8 +94,8 @@ def part_names(explanation: Explanation) -> tuple[str, ...]:
 
 
 def step_shares(parts: StepParts) -> list[float]:
-    """Each part's share of the step."""
-    times_s = msgspec.structs.astuple(parts)
+    """Each part's share of the step's bar. One that saves time has none."""
+    times_s = [max(0.0, time_s) for time_s in msgspec.structs.astuple(parts)]
     return [time_s / sum(times_s) for time_s in times_s]
 
 

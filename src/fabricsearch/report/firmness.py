@@ -38,7 +38,10 @@ def firmness_section(
     pick_now: str | None = None,
     basis_now: str = "",
 ) -> Section:
-    """For each future, what the pick loses and what would replace it, and the safest wiring."""
+    """For each future, what the pick loses and what would replace it, and the safest wiring.
+
+    The section has that wiring's key, unless only a capped copy has its parts.
+    """
     if not (answer.pick and answer.today):
         return Section(TITLE, [f"That is not known: {(answer.problem or '').rstrip('.')}."])
     names = given_names(proposals)
@@ -73,7 +76,8 @@ def firmness_section(
             f"The pick has changed from {answer.earlier_pick[:KEY_DIGITS]}, since this what-if "
             "found a wiring that is better today too.",
         )
-    if answer.question.keys() & {"max_order", "max_watts"} and FUTURE_MARK in answer.today.campaign:
+    has_cap = answer.question.keys() & {"max_order", "max_watts"}
+    if is_of_a_copy := has_cap and FUTURE_MARK in answer.today.campaign:
         sentences.append(
             "Their parts were chosen under the cap. Export them from the copy that `shortlist` "
             "names for the same options."
@@ -85,7 +89,8 @@ def firmness_section(
         )
     if answer.problem:
         sentences.append(f"This is provisional: {answer.problem.rstrip('.')}.")
-    return Section(TITLE, sentences, Table(_COLUMNS, rows, words=(0, 2)))
+    safest = answer.safest.key if answer.safest and not is_of_a_copy else None
+    return Section(TITLE, sentences, Table(_COLUMNS, rows, words=(0, 2)), key=safest)
 
 
 def _step(future: Future, today: Point) -> str:

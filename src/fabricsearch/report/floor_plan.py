@@ -71,6 +71,7 @@ def floor_plan(
     ]
     section = Section("On the site", sentences, Table(["Route", "Length", "Links", "Limit"], rows))
     halls, boxes = _drawn(racks, max(_WIDTH // 2, _WIDTH - _LANE * len(links) - _PADDING))
+    halls |= _passages(links, halls)
     bottom = max(hall.y + hall.height for hall in halls.values())
     return FloorPlan(section, _WIDTH, bottom + 1, [*halls.values()], boxes, _ducts(links, halls))
 
@@ -118,6 +119,17 @@ def _drawn(racks: list[Rack], width: int) -> tuple[dict[str, Box], list[Box]]:
     return halls, boxes
 
 
+def _passages(links: dict[Route, int], halls: dict[str, Box]) -> dict[str, Box]:
+    """Draw below the others each hall that holds no rack, but through which links run."""
+    crossed = (name for route, number in links.items() if number for name in route.between)
+    last, pitch = [*halls.values()][-1], _HEADING + _PADDING
+    top = last.y + last.height + _PADDING
+    return {
+        name: Box(last.x, top + pitch * place, last.width, _HEADING, f"Hall {name}: only cables")
+        for place, name in enumerate(name for name in dict.fromkeys(crossed) if name not in halls)
+    }
+
+
 def _holding(name: str, racks: list[Rack]) -> str:
     gpus, switches = sum(r.gpus for r in racks), sum(len(r.switches) for r in racks)
     power = text.power(sum(rack.switch_watts for rack in racks))
@@ -127,7 +139,7 @@ def _holding(name: str, racks: list[Rack]) -> str:
 
 
 def _ducts(links: dict[Route, int], halls: dict[str, Box]) -> list[Duct]:
-    """A hall that holds nothing is not drawn, and nor are its routes."""
+    """A hall with neither racks nor links is not drawn, and nor are its routes."""
     ducts = []
     for lane, (route, number) in enumerate(links.items(), 1):
         if halls.keys() >= {*route.between}:

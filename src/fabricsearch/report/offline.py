@@ -40,6 +40,8 @@ class _Job(NamedTuple):
     simulated: bool
     in_full: bool = False
     """With the stress test, the final stage's failures, and an order that is not rough."""
+    holder: str = "."
+    """What the commands that it advises call the campaign."""
 
 
 Spread = Callable[[Callable[[_Job], str], Iterable[_Job]], Iterable[str]]
@@ -85,7 +87,7 @@ def report_html(
         name=overview.status.name,
         page=msgspec.to_builtins(pages.front_page(overview)),
         designs=designs,
-        firmness=pages.render("section.html", section=firmness) if firmness else "",
+        firmness=pages.render("firmness.html", section=firmness) if firmness else "",
         claims=pages.render("section.html", section=claims) if claims else "",
         filters=json.dumps(within.typed()),
         options=within.options() if what_if else None,
@@ -118,12 +120,15 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
         if point.key not in jobs and len(jobs) < MOST_DESIGNS and links_left > 0:
             jobs[point.key] = job = _Job(campaign, point.result, point.key in contenders)
             links_left -= (point.result.links or 0) * (1 + job.simulated)
-    return {key: job._replace(result=overview.as_ordered(job.result)) for key, job in jobs.items()}
+    return {
+        key: job._replace(result=overview.as_ordered(job.result), holder=overview.holder)
+        for key, job in jobs.items()
+    }
 
 
 def _design_html(job: _Job) -> str:
     """One design's trouble is shown in its place. It must not cost a finished run its report."""
-    campaign, result, simulated, in_full = job
+    campaign, result, simulated, in_full, holder = job
     try:
         campaign, design = as_saved(campaign, result)
         simulate = partial(study, stress=in_full, final=in_full, with_pairs=False)
@@ -133,4 +138,4 @@ def _design_html(job: _Job) -> str:
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])
-    return pages.render("design.html", dossier=dossier, offline=True)
+    return pages.render("design.html", dossier=dossier, offline=True, holder=shlex.quote(holder))

@@ -33,6 +33,7 @@ from fabricsearch.report.pick import (
 from fabricsearch.report.provisional import is_settled, provisional_note
 from fabricsearch.report.rivals import family_bests
 from fabricsearch.search.match import MATCH
+from fabricsearch.simulate.result import Result
 
 STATIC = Path(__file__).with_name("static")
 ASSETS = [
@@ -239,6 +240,12 @@ def page_answer(overview: Overview, filters: Filters) -> PageAnswer:
         is_scorable=bool(standing and standing.left and not standing.problem),
         capped_copy=overview.holder if overview.is_capped_copy else None,
     )
+
+
+def marks_of(overview: Overview, results: list[Result]) -> list[Mark]:
+    """Mark some results of the overview's stage, which its page need not plot."""
+    front = {member.key for member in overview.front.members}
+    return [_mark(p, overview.ranking, p.key in front, False, []) for p in overview.points(results)]
 
 
 def _how_to_price(status: Status) -> str:

@@ -15,6 +15,7 @@ from fabricsearch.decision.shortlist import Finalist, shortlist
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Kind
 from fabricsearch.fabric.pricing.terms import Status
+from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.prose.shown import Shown
 from fabricsearch.report.as_saved import as_saved
@@ -92,13 +93,14 @@ class BillOfMaterials(Shown, frozen=True):
     """What the vendor is paid: all lines but those of power, replacements, moves and deferral."""
 
     def sections(self) -> list[Section]:
+        places = text.exact_places(each for x in self.lines for each in (x.unit_price, x.total))
         rows = [
-            [x.kind, x.name + f", {x.length_m} m" * bool(x.length_m), x.status]
-            + [f"{amount:,f}" for amount in (x.quantity, x.unit_price, x.total)]
+            [x.kind, x.name + f", {x.length_m} m" * bool(x.length_m), x.status, f"{x.quantity:,f}"]
+            + [f"{amount:,.{places}f}" for amount in (x.unit_price, x.total)]
             for x in self.lines
         ]
         columns = ["Kind", "Part", "Status", "Quantity", "Unit price", "Total"]
-        table = Table(columns, rows, (0, 1, 2), ["Total", *[""] * 4, f"{self.cost:,f}"])
+        table = Table(columns, rows, (0, 1, 2), ["Total", *[""] * 4, f"{self.cost:,.{places}f}"])
         return [Section(f"The bill of {self.key[:KEY_DIGITS]}", self.notes, table)]
 
 

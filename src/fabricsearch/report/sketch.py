@@ -88,11 +88,14 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
     for line in installation.lines if prices else goods(installation.lines):
         parts.setdefault((line.kind, line.name, line.status), []).append(line)
     cost = sum((line.total for line in installation.lines), Decimal(0))
-    rows = [_bill_row(lines, installation.orders, cost) for lines in parts.values()]
+    places = text.exact_places(
+        x for line in installation.lines for x in (line.unit_price, line.total)
+    )
+    rows = [_bill_row(lines, installation.orders, cost, places) for lines in parts.values()]
     quantity = "Quantity" + " by phase" * bool(installation.orders)
     table = Table(["Kind", "Part", quantity], [row[:3] for row in rows], words=(0, 1))
     if prices:
-        total = ["Total", "", "", "", f"{cost:,f}", ""]
+        total = ["Total", "", "", "", f"{cost:,.{places}f}", ""]
         table = Table([*table.columns, "Unit price", "Total", "Share"], rows, table.words, total)
     racks = {device.rack for device in installation.devices if device.tier}
     own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})
@@ -121,7 +124,9 @@ def _apart(lines: list[Line]) -> list[str]:
     return [order] * bool(running)
 
 
-def _bill_row(lines: list[Line], orders: Sequence[list[Line]], cost: Decimal) -> list[str]:
+def _bill_row(
+    lines: list[Line], orders: Sequence[list[Line]], cost: Decimal, places: int
+) -> list[str]:
     prices = sorted({line.unit_price for line in lines})
     total = sum((line.total for line in lines), Decimal(0))
     kind, name, sku, status = lines[0].kind, lines[0].name, lines[0].sku, lines[0].status
@@ -137,7 +142,7 @@ def _bill_row(lines: list[Line], orders: Sequence[list[Line]], cost: Decimal) ->
         ("NIC" if kind == "nic" else kind.capitalize()) + f", {status}" * (status != "new"),
         name + f" ({sku})" * (sku not in (None, name)),
         " + ".join(f"{Decimal(each):,f}" for each in quantities),
-        "-".join(f"{price:,f}" for price in dict.fromkeys([prices[0], prices[-1]])),
-        f"{total:,f}",
+        "-".join(f"{price:,.{places}f}" for price in dict.fromkeys([prices[0], prices[-1]])),
+        f"{total:,.{places}f}",
         f"{total / (cost or 1):.0%}",
     ]

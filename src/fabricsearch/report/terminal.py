@@ -94,8 +94,11 @@ def status_view(status: Status) -> RenderableType:
 
 
 def statuses_view(statuses: Iterable[Status]) -> RenderableType:
-    """A line for each campaign."""
-    rows = [[s.id, s.name, s.team, progress_line(s)] for s in statuses]
+    """A line for each campaign, with why it waits or has failed."""
+    rows = [
+        [s.id, s.name, s.team, progress_line(s) + f" ({s.message})" * bool(s.message)]
+        for s in statuses
+    ]
     return _Fitted(Table(["ID", "Name", "Team", "Progress"], rows, words=(0, 1, 2, 3)))
 
 

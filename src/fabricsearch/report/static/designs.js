@@ -87,9 +87,11 @@ function successor(old, marks, pick) {
     mark.resilience >= old.resilience;
   const better = front.find(asGood);
   const dropped = old.on_front && !front.some((mark) => mark.key === old.key);
+  const isUnplotted = !old.on_front && !marks.some((mark) => mark.key === old.key);
   const replaced = old.was_pick && pick && pick.key !== old.key;
   const news = [
     dropped && better && `${old.cells[0]} has left the front: ${better.name} now beats it.`,
+    isUnplotted && better && `${old.cells[0]} is not on the front: ${better.name} beats it.`,
     replaced && `${old.name} is no longer recommended: ${pick.name} is now recommended.`,
   ].filter(Boolean);
   return news.length ? { key: (replaced ? pick : better).key, news: news.join(" ") } : null;

@@ -12,15 +12,21 @@ const NO_ANSWER = {
 class Explorer {
   /**
    * `showFirmness(place, typed, pick)` is told whenever the page or the filters may have changed.
-   * A page that has a service behind it has `Answers`.
+   * A page that has a service behind it has `Answers`, and `lookUp(keys, stage)` for their marks.
    */
-  constructor(root, loadDesign, showFirmness, answers = null) {
-    Object.assign(this, { showFirmness, answers });
+  constructor(root, loadDesign, showFirmness, answers = null, lookUp = null) {
+    Object.assign(this, { showFirmness, answers, lookUp });
     /** The marks of the open designs, as they were when they were opened. */
     this.opened = [];
     this.capped = new Map();
     /** The keys that the user has asked to see. Until there are any, the pick is open. */
     this.chosen = (addressed().get("open")?.match(/[0-9a-f]{32}/g) ?? []).slice(0, 2);
+    /** Whether the page has yet to scroll to them. After a reload it stays where it is. */
+    this.isUnseen = this.chosen.length > 0 && !remembered().designs;
+    /** Whether the user has chosen the stage since, which closes a design that it lacks. */
+    this.isSwitched = false;
+    /** What the service has of chosen wirings that the page does not plot. */
+    this.found = {};
     this.plot = new FrontPlot(byId("plot"), (key) => this.pick([key]));
     this.table = new WiringTable(byId("table"), byId("more"));
     this.designs = new DesignPanel(loadDesign);
@@ -66,13 +72,18 @@ class Explorer {
 
   pick(keys) {
     this.earlier.clear();
-    this.isInUse = false;
-    this.open((this.chosen = keys));
-    const { campaign, stage } = this.page;
-    remember({ designs: { campaign, stage, opened: this.opened } });
+    Object.assign(this, { chosen: keys, isInUse: false, isSwitched: false, isUnseen: true });
+    this.open(keys);
     address({ open: keys.join("-") });
     this.draw();
-    byId("designs").scrollIntoView({ block: "start" });
+  }
+
+  /** Go to the designs that the user has asked for, or else to the notice of why there are none. */
+  turnToChosen() {
+    const { campaign } = this.page;
+    this.isUnseen = false;
+    remember({ designs: { campaign, stage: this.openedAt, opened: this.opened } });
+    byId(byId("absent").hidden ? "designs" : "absent").scrollIntoView({ block: "start" });
     byId("designs").querySelector("h2").focus({ preventScroll: true });
   }
 
@@ -84,6 +95,39 @@ class Explorer {
     this.openedAt = this.page.stage;
     byId("designs").hidden = !this.opened.length;
     if (this.opened.length) this.designs.show(this.opened);
+  }
+
+  /** Open designs by the marks that the service has found for them. */
+  openFound({ stage, marks }) {
+    [this.opened, this.openedAt] = [marks, stage];
+    byId("designs").hidden = false;
+    this.designs.show(marks);
+  }
+
+  /**
+   * Ask the service for wirings that the page does not plot, with the page's scores or else with the
+   * others. It returns that `stage` and its `marks`, or null until they have come.
+   */
+  find(keys) {
+    const { stage } = this.page;
+    const stages = this.isSwitched ? [stage] : [stage, stage === "fine" ? "screen" : "fine"];
+    const subject = String([keys, stages]);
+    if (!this.lookUp) return { marks: [] };
+    if (this.found.subject === subject) return this.found.marks ? this.found : null;
+    const own = (this.found = { subject });
+    Promise.all(stages.map((each) => this.lookUp(keys, each))).then(
+      (lists) => {
+        const at = Math.max(0, lists.findIndex((marks) => marks.length === keys.length));
+        const marks = keys.flatMap((key) => lists[at].filter((mark) => mark.key === key));
+        Object.assign(own, { stage: stages[at], marks });
+        if (own.stage === this.page.stage) {
+          for (const mark of marks) if (!this.seen.has(mark.key)) this.seen.set(mark.key, mark);
+        }
+        this.draw();
+      },
+      () => (own.subject = null), // The next redraw asks again.
+    );
+    return null;
   }
 
   /** Under a cap on the order, a wiring has the parts of the copy that is its `holder`. */
@@ -105,7 +149,7 @@ class Explorer {
     this.best = answer ? answer.key : own.candidates[0]?.key;
     fill(byId("shortlist"), answer?.shortlist ?? this.page.parts.shortlist);
     this.recommend(own, (mark) => admits(precise(mark)), answer);
-    this.reopen(restaged, refiltered);
+    const isThere = this.reopen(restaged, refiltered);
     const finals = this.openedAt === this.page.stage ? (answer ?? own).finals : [];
     this.designs.compare(this.opened, finals, this.page, this.openedAt);
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
@@ -123,11 +167,13 @@ class Explorer {
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
     this.plot.show(admitted, finalists, this.picked);
+    if (this.isUnseen && isThere) this.turnToChosen();
   }
 
   /**
    * Open the chosen designs, or else the pick of a finished campaign. Only the user closes a design
-   * that is in use, or the pick of a campaign that runs again.
+   * that is in use or chosen, or the pick of a campaign that runs again. It returns false while the
+   * service is asked for one.
    */
   reopen(restaged, refiltered) {
     const { stage, done } = this.page;
@@ -135,7 +181,12 @@ class Explorer {
     const pick = isHeld ? this.picked : done && this.best ? [this.best] : [];
     const wanted = this.chosen.length ? this.chosen : pick;
     const [present, absent] = [true, false].map((is) => wanted.filter((k) => !this.markOf(k) !== is));
-    const stays = this.isInUse && absent.length > 0;
+    const isKept = this.isInUse || (this.chosen.length && !this.isSwitched);
+    const isOpen = () => String(wanted) === String(this.picked);
+    const found = absent.length && !(isKept && isOpen()) ? this.find(wanted) : { marks: [] };
+    const isElsewhere = found?.stage !== stage && found?.marks.length === wanted.length;
+    if (absent.length && isElsewhere) this.openFound(found);
+    const stays = absent.length > 0 && (this.isInUse || (isKept && isOpen()));
     const hasOtherParts = this.opened.some((m) => m.holder !== this.capped.get(m.key)?.holder);
     const isOther = this.openedAt !== stage || String(present) !== String(this.picked);
     if (!stays && (isOther || hasOtherParts)) {
@@ -143,10 +194,16 @@ class Explorer {
     }
     const names = absent.map((key) => key.slice(0, 8)).join(" and ");
     const why = `it is not among the wirings shown with ${stage} scores`;
-    byId("absent").hidden = !absent.length;
+    const lack = this.lookUp
+      ? `The campaign has kept no scores of ${names}.`
+      : `This file does not hold ${names}. Give its key to \`fabricsearch explain\`.`;
+    byId("absent").hidden = !(absent.length && found);
     byId("absent").textContent = stays
       ? `${names} stays open with ${this.openedAt} scores: ${why}.`
-      : `${names} cannot stay open: ${why}. Switch the scores back to see it.`;
+      : this.isSwitched
+        ? `${names} cannot stay open: ${why}. Switch the scores back to see it.`
+        : lack;
+    return Boolean(found);
   }
 
   /** The service's answer, if the page's own pick will not do and that has come. */

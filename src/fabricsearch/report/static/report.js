@@ -3,7 +3,7 @@
 /** report.html holds its designs as templates. */
 function storedDesign(key) {
   const stored = byId(`design-${key}`);
-  return stored?.innerHTML ?? byId("unstudied").innerHTML.replaceAll("KEY", key.slice(0, 8));
+  return stored?.innerHTML ?? byId("unstudied").innerHTML.replaceAll(/ KEY(?= --)/g, ` ${key.slice(0, 8)}`);
 }
 
 /** Whether two sets of filters have the same figures, however those were typed. */

@@ -379,7 +379,7 @@ class Readers:
         final_position = control.final_position
         if final_position is None and not running:
             final_position = progress.searched_to
-        context, stall = self._context, None
+        context, has_pace = self._context, False
         problems = [progress.message]
         if running:
             stall = context.room.problem or context.queue.problem(campaign)
@@ -387,6 +387,7 @@ class Readers:
                 stall or context.workers.problem(header.team, context.clock.now()),
                 progress.message,
             ]
+            has_pace = not stall and bool(context.workers.serving(header.team))
             is_late = progress.started_at is None and self._queued_s(campaign) > _START_S
             waiting = "waiting for a server to start its search" if is_late else progress.waiting
             problems.append(progress.meanwhile or (None if problems[0] else waiting))
@@ -425,7 +426,7 @@ class Readers:
             rechecks_per_s=progress.rechecks_per_s if running and not stall else None,
             limit_share=progress.limit_share if running else 0,
             limit_left_s=progress.limit_left_s if running and not stall else None,
-            left_s=progress.left_s if running and not stall else None,
+            left_s=progress.left_s if has_pace else None,
             core_seconds=progress.core_seconds,
             cursor=counts.cursor,
             final_position=final_position,

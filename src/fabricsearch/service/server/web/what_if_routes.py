@@ -64,7 +64,7 @@ async def page_part(request: web.Request) -> web.Response:
     if answer := await last_what_if(call.backend.store, call.id):
         _, basis = await state_of(call)
         section = firmness_section(answer, proposals, call.query(PickQuery).pick, basis.searched)
-    html = pages.render("section.html", section=section)
+    html = pages.render("firmness.html", section=section)
     return web.Response(text=html, content_type="text/html")
 
 

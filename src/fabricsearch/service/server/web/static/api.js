@@ -146,7 +146,8 @@ async function attempt(button, action, place = byId("failure")) {
     const isAway = button.matches("button") && place.id === "failure";
     const outcome = error.passing ? "may not have worked" : "failed";
     const message = `${isAway ? `“${button.textContent}” ${outcome}: ` : ""}${error.message}`;
-    if (view.isConnected) showProblem(place, { message }); // Or it would show on another page.
+    // A view that has been left must not show it on another page.
+    if (view.isConnected) showProblem(Object.assign(place, { button }), { message });
   } finally {
     button.disabled = false;
   }

@@ -1,7 +1,8 @@
 "use strict";
 
 const VIEWS = [
-  [/^#\/campaigns\/([\w-]+)$/, "campaign", campaignView],
+  [/^#\/campaigns\/([\w-]+)[.,;:!)/]*$/, "campaign", campaignView], // A link may end a sentence.
+  [/^#\/campaigns\/./, "missing", () => {}],
   [/^#\/tokens$/, "tokens", tokensView],
   [/^/, "campaigns", campaignsView],
 ];
@@ -53,10 +54,13 @@ async function route(reason) {
     try {
       const identity = await readJson("v1/whoami", signal);
       signal.throwIfAborted();
-      const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(addressPath()));
+      const hasTokens = ["admin", "team"].includes(identity.role);
+      const allowed = VIEWS.filter(([, name]) => hasTokens || name !== "tokens");
+      const [pattern, name, view] = allowed.find(([pattern]) => pattern.test(addressPath()));
+      if (addressed().size) address({}); // The question is now this sitting's.
       byId("who").textContent = `${identity.team} (${identity.role})`;
       document.body.dataset.role = identity.role;
-      byId("tokens-link").hidden = !["admin", "team"].includes(identity.role);
+      byId("tokens-link").hidden = !hasTokens;
       showProblem(byId("problem"), null);
       return view(enter(name), signal, addressPath().match(pattern)[1]);
     } catch (error) {
@@ -72,11 +76,17 @@ function signOut(reason) {
   const isAnothers = byId("view").firstElementChild?.dataset.view === "missing";
   const query = isAnothers ? String(addressed()) : "";
   history.replaceState(null, "", (addressPath() || "#") + (query && `?${query}`));
+  sitting = null;
+  sessionStorage.removeItem("sitting");
   byId("who").textContent = "";
   route(reason);
 }
 
-addEventListener("hashchange", () => session.token && route()); // A sign-in routes when it ends.
+addEventListener("hashchange", () => {
+  const isAnothers = history.state && history.state.sitting !== sitting;
+  if (isAnothers) history.replaceState(null, "", addressPath() || "#");
+  if (session.token) route(); // A sign-in routes when it ends.
+});
 addEventListener("signout", () =>
   signOut(new Error("You were signed out, as your token has been revoked. Ask your admin.")),
 );

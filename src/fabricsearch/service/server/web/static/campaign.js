@@ -34,7 +34,13 @@ function campaignView(root, signal, id) {
     if (clickUnderWay) await clickUnderWay;
     if (!signal.aborted) explorer.draw();
   });
-  const explorer = new Explorer(root, study, firmness, answers);
+  const lookUp = async (keys, stage) => {
+    const path = `${ui}/marks?${new URLSearchParams({ keys: keys.join("-"), stage })}`;
+    const marks = JSON.parse(await patiently(path, signal, () => signal.aborted));
+    signal.throwIfAborted();
+    return marks;
+  };
+  const explorer = new Explorer(root, study, firmness, answers, lookUp);
 
   // Until the user picks a stage, the service shows fine scores as soon as there are any.
   const asked = addressed().get("stage");
@@ -52,6 +58,8 @@ function campaignView(root, signal, id) {
     const page = (shown = withChanges(had, changes));
     stage.value = page.stage;
     byId("cancel").hidden = !page.running;
+    if (!page.running) byId("extended").hidden = true;
+    if (!page.running && byId("failure").button === byId("cancel")) showProblem(byId("failure"), null);
     byId("extend").hidden = page.running || page.archived;
     byId("futures").hidden = page.running || page.archived;
     byId("score").hidden = page.archived;
@@ -77,7 +85,7 @@ function campaignView(root, signal, id) {
 
   function showStage(name) {
     signal.throwIfAborted(); // The address would be another page's.
-    explorer.isInUse = false;
+    Object.assign(explorer, { isInUse: false, isSwitched: true });
     query.set("stage", name);
     address({ stage: name });
     return refresh();
@@ -116,6 +124,10 @@ function campaignView(root, signal, id) {
     }
     await call(`${api}/extend`, { json: { budget: budget.valueAsNumber } });
     await refresh();
+    signal.throwIfAborted();
+    const total = budget.valueAsNumber.toLocaleString("en");
+    const where = shown.running ? "Its progress is at the top of the page." : "It has ended again.";
+    showProblem(byId("extended"), { message: `It was extended to ${total} evaluations. ${where}` });
   });
   diffForm(id, ui, signal, () => explorer.filters.typed);
   proposalForm(api, async (design, name) => {

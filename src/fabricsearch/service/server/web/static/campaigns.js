@@ -32,17 +32,21 @@ function listCampaigns(campaigns, reusable) {
   byId("none").hidden = campaigns.length > 0;
   fillRows(
     byId("campaigns"),
-    campaigns.map(({ id, name, team, submitted_at, share_done, progress }) => [
+    campaigns.map(({ id, name, team, submitted_at, share_done, progress, message }) => [
       id,
       element("a", { href: `#/campaigns/${id}` }, name),
       team,
       localTime(submitted_at),
       element("progress", { value: share_done, ariaLabel: "Progress" }),
-      progress,
+      element("div", {}, progress, message ? element("p", { className: "notice" }, message) : ""),
     ]),
   );
   const offered = new Set([...reusable.options].map((option) => option.value));
   for (const { id, name } of campaigns) {
-    if (!offered.has(id)) reusable.add(new Option(`${name} (${id})`, id));
+    if (!offered.delete(id)) reusable.add(new Option(`${name} (${id})`, id));
+  }
+  // One that is chosen stays, so that submitting is refused and does not start afresh in silence.
+  for (const option of [...reusable.options]) {
+    if (option.value && offered.has(option.value) && !option.selected) option.remove();
   }
 }

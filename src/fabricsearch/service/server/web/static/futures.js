@@ -5,7 +5,7 @@
  * what the explorer calls whenever the pick may have changed.
  */
 function futuresPanel(api, ui, signal, filtersNow) {
-  const [form, doing] = [byId("futures"), byId("futures-doing")];
+  const [form, doing, unfinished] = ["futures", "futures-doing", "futures-unfinished"].map(byId);
   let [shown, lastAsked] = [{}, 0];
   async function load() {
     const { place, pick } = shown;
@@ -19,15 +19,9 @@ function futuresPanel(api, ui, signal, filtersNow) {
   (async () => {
     for (await pause(); !signal.aborted; await pause()) if (shown.place && !form.hidden) await load();
   })();
-  onSubmit(form, async ({ files, text }) => {
-    const { typed: question, problem: unreadable } = filtersNow();
-    if (unreadable) throw new Error(unreadable);
-    const chosen = [...files.files].map(async (file) => ({
-      filename: file.name,
-      text: await textOf(file),
-    }));
-    const typed = text.value.trim() ? [{ filename: "future", text: text.value }] : [];
-    const json = { files: [...(await Promise.all(chosen)), ...typed] };
+  async function ask(question, json) {
+    remember({ whatIf: { api, question, json } });
+    unfinished.hidden = true;
     try {
       const path = `${api}/whatif?${new URLSearchParams(question)}`;
       const { problem } = await untilSettled(path, { json, signal }, (line) => {
@@ -41,7 +35,26 @@ function futuresPanel(api, ui, signal, filtersNow) {
     } catch (error) {
       doing.textContent = "";
       throw error;
+    } finally {
+      if (!signal.aborted) remember({ whatIf: null });
     }
+  }
+  // Its comparisons last only as long as its request, which a reload ends.
+  const { whatIf } = remembered();
+  unfinished.hidden = whatIf?.api !== api;
+  unfinished.querySelector("button").addEventListener("click", () => {
+    const again = () => ask(whatIf.question, whatIf.json);
+    attempt(form.querySelector(".primary"), again, form.querySelector(".notice"));
+  });
+  onSubmit(form, async ({ files, text }) => {
+    const { typed: question, problem: unreadable } = filtersNow();
+    if (unreadable) throw new Error(unreadable);
+    const chosen = [...files.files].map(async (file) => ({
+      filename: file.name,
+      text: await textOf(file),
+    }));
+    const typed = text.value.trim() ? [{ filename: "future", text: text.value }] : [];
+    await ask(question, { files: [...(await Promise.all(chosen)), ...typed] });
   });
   return (place, pick) => {
     if (pick === shown.pick) return;

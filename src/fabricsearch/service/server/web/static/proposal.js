@@ -1,5 +1,37 @@
 "use strict";
 
+/** The title of each of a mapping's keys that a draft may hold. */
+const ANSWER_TITLES = {
+  expect: "The quote's counts",
+  sheets: "Sheets to read",
+  columns: "The titles of each table's columns",
+  quantity: "Columns that give a row's number of links",
+  links_per_row: "Links in a row between switches",
+  skip_rows: "Rows to leave out",
+  labels: "Columns that only tell cables apart",
+  skip_columns: "Columns that say nothing about the wiring",
+  skip_remarks: "Notes that change nothing",
+  ignore: "Devices or ports to leave out",
+  switches: "Devices that are switches",
+  hosts: "Hosts, in rank order",
+  nics: "The port of each of a host's GPUs, or its ports in brackets",
+  other_nics: "Hosts whose ports have other names",
+  gbps: "Speeds of the GPUs' links, then of each tier's uplinks",
+  uncabled_gpus: "Whether GPUs that lack cables are meant",
+};
+
+/** A list of words is shown without its brackets. */
+const isOfWords = (value) => Array.isArray(value) && value.every((each) => typeof each !== "object");
+
+/** What a field holds, as YAML. A list may be typed with its outer brackets or without. */
+function answerIn({ value, dataset }) {
+  const text = value.trim();
+  const inner = text.replace(/"(\\.|[^"])*"/g, "").slice(1, -1);
+  const isBracketed = /^\[.*\]$/.test(text) && !/[[\]]/.test(inner.replace(/\[[^[\]]*\]/g, ""));
+  const isFlag = dataset.key === "skip_remarks" && /^(true|false)$/.test(text);
+  return "list" in dataset && !isBracketed && !isFlag ? `[${text}]` : text;
+}
+
 /** A file's drafted mapping as fields, with each question above its proposed answer. */
 function answerFields({ values, questions }, areCountsTyped) {
   const { file, confirmed, expect, rows = {}, ...others } = values;
@@ -11,8 +43,13 @@ function answerFields({ values, questions }, areCountsTyped) {
     return element("label", {}, name, Object.assign(select, { value }));
   };
   const entry = ([key, value]) => {
-    const input = element("input", { value: JSON.stringify(value), dataset: { key } });
-    return [...asked(key), element("label", {}, key, input)];
+    const [json, isList] = [JSON.stringify(value), Array.isArray(value)];
+    const input = element("input", {
+      value: isOfWords(value) ? json.slice(1, -1) : json,
+      placeholder: isList ? "items, with commas between them" : "",
+      dataset: { key, ...(isList && { list: "" }) },
+    });
+    return [...asked(key), element("label", {}, `${ANSWER_TITLES[key]} (${key})`, input)];
   };
   const counts = expect.links === null || areCountsTyped ? {} : { expect };
   const entries = Object.entries({ ...counts, ignore: [], ...others });
@@ -29,7 +66,7 @@ function answerFields({ values, questions }, areCountsTyped) {
 function answeredMapping(place, digest) {
   const fields = (name) => [...place.querySelectorAll(`[data-${name}]`)];
   const rows = Object.fromEntries(fields("row").map((each) => [each.dataset.row, each.value]));
-  const lines = fields("key").map((each) => `${each.dataset.key}: ${each.value}`);
+  const lines = fields("key").map((each) => `${each.dataset.key}: ${answerIn(each)}`);
   return [`file: ${digest}`, `rows: ${JSON.stringify(rows)}`, ...lines].join("\n");
 }
 
