@@ -95,8 +95,8 @@ def test_a_copy_that_is_behind_with_the_list_gives_it_every_turn(spent, listed):
 
 def test_the_list_of_a_long_catalogue_fits_in_the_default_budget():
     campaign = SUITE["1152-racks"].load()
-    survey = Survey(Space(campaign), Random(1))
-    assert len(survey.listed) > 40_000
+    survey = Survey(space := Space(campaign), Random(1))
+    assert len(space.plain.wishes()) > 40_000
     assert len(list(iter(survey.next_listed, None))) < 100_000 / 8 and not survey.listed
 
 

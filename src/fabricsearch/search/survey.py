@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
 from functools import cached_property
 from itertools import accumulate
 from random import Random
@@ -18,9 +17,11 @@ _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 """Of an outline, by its parts. Its ways of attaching the GPUs share that by their bandwidth."""
 _UNJOINED = 0.15
 _SLOW_LINKS = 4
-_LISTED_PARTS, _ROUNDS = 3, 4
+_LISTED_PARTS, _ROUNDS, _MOST_TURNS = 3, 4, 3000
+_WISHES_A_WIRING = 2
+"""Many wishes repeat a wiring or are dead ends, so the list has more than it owes."""
 MOST_LISTED = MOST_ALIGNED = 4000
-"""Further plain wirings are owed only where they are like a member of the front."""
+"""Further plain wirings are only candidates, among which the surrogate chooses."""
 
 
 class Survey:
@@ -54,16 +55,19 @@ class Survey:
         Those with aligned leaves follow.
         """
         random = Random(self._list_seed)
-        self._owed.update(turns := list(self._turns(random)))
+        self._owed.update(turns := self._turns(random))
         wishes = [*self._space.plain.wishes(), *turns]
         wishes.sort(key=lambda wish: random.random() * self._lateness(wish))
-        random.shuffle(aligned := list(self._space.plain.aligned()))
+        random.shuffle(aligned := self._space.plain.aligned())
         self._owed.update(aligned[:MOST_ALIGNED])
         if self.is_inherited:
             self._rest.extend(wish for wish in wishes + aligned if wish not in self._owed)
             self._rest.rotate(-MOST_LISTED)  # It has had about so many.
             return deque()
-        return deque(wishes + aligned)
+        listed = deque(wishes[: (first := _WISHES_A_WIRING * MOST_LISTED)])
+        for wish in wishes[first:] + aligned:
+            (listed if wish in self._owed else self._rest).append(wish)
+        return listed
 
     def take_share(self, share: Share) -> None:
         """Leave the rest of the list to other copies."""
@@ -76,7 +80,7 @@ class Survey:
         while listed:
             wish = listed.popleft()
             if len(self._taken) >= self._most_taken and wish not in self._owed:
-                self._rest.append(wish)
+                self._rest.appendleft(wish)
                 continue
             genome = space.snap(wish)
             if genome and genome not in self._taken and space.bulk(genome) <= FREE_BULK:
@@ -95,10 +99,11 @@ class Survey:
         size = attached_count(wish) ** 2 * max(1, part_count(wish) - 1)
         return size * (1 if is_fastest else _SLOW_LINKS)
 
-    def _turns(self, random: Random) -> Iterator[Genome]:
-        for outline, networks in self._families * _ROUNDS:
-            if outline.parts + (not outline.is_joined) <= _LISTED_PARTS:
-                yield self._space.regular.wish(outline, networks, random)
+    def _turns(self, random: Random) -> list[Genome]:
+        simple = [f for f in self._families if f[0].parts + (not f[0].is_joined) <= _LISTED_PARTS]
+        if len(turns := simple * _ROUNDS) > _MOST_TURNS:
+            turns = random.sample(turns, _MOST_TURNS)
+        return [self._space.regular.wish(outline, networks, random) for outline, networks in turns]
 
 
 def _weights(outline: Outline) -> list[float]:

@@ -5,13 +5,14 @@ the scores of slightly larger or smaller leaves shows that, so no search is led 
 """
 
 from collections.abc import Iterator
-from itertools import product
+from functools import cache
 
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Genome
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.pairs import Pairs
+from fabricsearch.fabric.space.regular import Networks
 from fabricsearch.fabric.space.structures import RATIOS, Leaf, links_of, mesh_of
 from fabricsearch.fabric.space.values import divisors
 
@@ -21,14 +22,16 @@ _FOLDS, _WIDENINGS = (1, 2, 4, 8, 16), (1, 2, 8)
 class Aligned(Pairs):
     """Each size of leaf is on the smallest switch that holds it, with that one's fastest links."""
 
-    def aligned(self) -> Iterator[Genome]:
+    def aligned(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
-        for [(gbps, copies)] in self._regular.ways(1):
-            for leaf, rails in product(self._aligned_leaves(gbps), divisors(self._server)):
-                yield from self._on_aligned(leaf, Attached(gbps, leaf.group, copies, rails))
-        for one, other in self._regular.ways(2):
-            for leaf in self._aligned_leaves(one[0]) if one == other else ():
-                yield from self._aligned_twins(leaf, one[1])
+        leaves = cache(self._aligned_leaves)
+        singles = self._listed(self._on_all_rails, 1, leaves)
+        return singles + self._listed(self._aligned_twins, 2, leaves)
+
+    def _on_all_rails(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
+        [(gbps, copies)] = networks
+        for rails in divisors(self._server):
+            yield from self._on_aligned(leaf, Attached(gbps, leaf.group, copies, rails))
 
     def _aligned_leaves(self, gbps: int) -> list[Leaf]:
         """With from half of the GPUs that a switch could take to all of them."""
@@ -61,11 +64,12 @@ class Aligned(Pairs):
         thinner = leaf._replace(ratio=2 * leaf.ratio)
         return self._clos(2, thinner, replace(tier, dimensions=(pair,)), 2 * planes)
 
-    def _aligned_twins(self, leaf: Leaf, copies: int) -> Iterator[Genome]:
+    def _aligned_twins(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
         """Two tiers on the same rails are joined, and the second's leaves have other GPUs."""
+        _, copies = networks[0]
         first = Attached(leaf.gbps, leaf.group, copies, self._server)
         across = Bundle(0, 1, leaf.link_gbps, links_of(leaf, first), planes=copies * self._server)
-        for widening in _WIDENINGS * (leaf.ratio == 1):
+        for widening in _WIDENINGS * (leaf.ratio == 1 and networks[0] == networks[1]):
             for second in _folded(replace(first, stride=widening * self._server)):
                 yield Genome((first, second), (across,))
 

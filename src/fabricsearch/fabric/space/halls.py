@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.shape import ceil_div, pod_count
+from fabricsearch.fabric.space.regular import Networks
 from fabricsearch.fabric.space.structures import Leaf, Structures, flat, links_of, mesh_of
 from fabricsearch.fabric.space.values import divisors
 from fabricsearch.fabric.textbook import Level, pods_by_hall
@@ -18,17 +19,16 @@ _TAPERS = (7, 3, 15, 1, 31)
 class Halls(Structures):
     """A Clos or a mesh in each hall, under a core or in a mesh with the other halls'."""
 
-    def _by_hall(self) -> Iterator[Genome]:
-        floor, hall_gpus = self._legal.floor, self._legal.floor.hall_gpus
-        for taper, [(gbps, copies)] in product(_TAPERS * bool(hall_gpus), self._regular.ways(1)):
-            for leaf, rails in product(self._leaves(gbps), divisors(self._server)):
-                group = max(each for each in divisors(hall_gpus // rails) if each <= leaf.group)
-                tier = Attached(gbps, group, copies, rails)
-                fullest = floor.in_halls(self._attached(leaf, copies, rails, 1))
-                for planes in sorted({copies, copies * rails}):
-                    yield self._meshed_halls(leaf, tier, planes, taper)
-                    for each in dict.fromkeys((fullest, tier)):
-                        yield from self._joined_halls(leaf, each, planes, taper)
+    def _by_hall(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
+        floor, [(gbps, copies)] = self._legal.floor, networks
+        for taper, rails in product(_TAPERS, divisors(self._server)):
+            group = max(each for each in divisors(floor.hall_gpus // rails) if each <= leaf.group)
+            tier = Attached(gbps, group, copies, rails)
+            fullest = floor.in_halls(self._attached(leaf, copies, rails, 1))
+            for planes in sorted({copies, copies * rails}):
+                yield self._meshed_halls(leaf, tier, planes, taper)
+                for each in dict.fromkeys((fullest, tier)):
+                    yield from self._joined_halls(leaf, each, planes, taper)
 
     def _meshed_halls(self, leaf: Leaf, tier: Attached, planes: int, taper: int) -> Genome:
         in_hall = self._legal.floor.hall_gpus * tier.copies // (tier.group * planes)

@@ -1,7 +1,6 @@
 """List the plain wirings of two networks."""
 
 from collections.abc import Iterator
-from itertools import product
 from math import isqrt
 
 from fabricsearch.fabric.genome import Attached, Bundle, Genome
@@ -17,35 +16,30 @@ _CROSSED_SHARES = ((1, 1), (1, 2), (2, 2))
 class Pairs(Structures):
     """The two cross and are joined. The search composes those that lie side by side."""
 
-    def _pairs(self) -> Iterator[Genome]:
-        for listing in (self._two_networks, self._racks_across_rails):
-            for networks in self._regular.ways(2):
-                yield from listing(networks)
-
-    def _two_networks(self, networks: Networks) -> Iterator[Genome]:
+    def _two_networks(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
         """The second crosses the first, by its stride or by a fold."""
+        if leaf.ratio not in RATIOS[:2]:
+            return
         (gbps, copies), (other_gbps, other_copies) = networks
-        leaves = [each for each in self._leaves(gbps) if each.ratio in RATIOS[:2]]
         least = isqrt(self._gpus - 1) + 1
         for side in sorted({least, ceil_div(least, self._server) * self._server}):
             square = Attached(gbps, side, copies), Attached(other_gbps, side, other_copies, side)
-            for leaf in leaves:
-                yield Genome(square, (Bundle(0, 1, leaf.link_gbps, links_of(leaf, square[0])),))
-        for leaf, rails in product(leaves, divisors(self._server)):
-            if other_gbps in leaf.model:
-                for share, other_share in _CROSSED_SHARES if leaf.ratio == 1 else [(1, 1)]:
-                    group = max(2, leaf.group * gbps // other_gbps // other_share)
-                    other = leaf._replace(gbps=other_gbps, group=group)
-                    yield from self._crossed(leaf, share, other, networks, rails)
+            yield Genome(square, (Bundle(0, 1, leaf.link_gbps, links_of(leaf, square[0])),))
+        for rails in divisors(self._server) if other_gbps in leaf.model else ():
+            for share, other_share in _CROSSED_SHARES if leaf.ratio == 1 else [(1, 1)]:
+                group = max(2, leaf.group * gbps // other_gbps // other_share)
+                other = leaf._replace(gbps=other_gbps, group=group)
+                yield from self._crossed(leaf, share, other, networks, rails)
 
-    def _racks_across_rails(self, networks: Networks) -> Iterator[Genome]:
+    def _racks_across_rails(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
         """Top-of-rack leaves joined to leaves on rails, of any two switches."""
-        (gbps, copies), (other_gbps, other_copies) = networks
-        for leaf, other in product(self._leaves(gbps), self._leaves(other_gbps)):
-            is_alike = (leaf.ratio, leaf.link_gbps) == (other.ratio, other.link_gbps)
-            if is_alike and leaf.ratio in RATIOS[:3] and self._is_fastest(leaf):
-                first = self._attached(leaf, copies, 1, 1)
-                across = Bundle(0, 1, leaf.link_gbps, links_of(leaf, first))
+        if leaf.ratio not in RATIOS[:3] or not self._is_fastest(leaf):
+            return
+        (_, copies), (other_gbps, other_copies) = networks
+        first = self._attached(leaf, copies, 1, 1)
+        across = Bundle(0, 1, leaf.link_gbps, links_of(leaf, first))
+        for other in self._leaves(other_gbps):
+            if (leaf.ratio, leaf.link_gbps) == (other.ratio, other.link_gbps):
                 for rails in divisors(self._server)[1:]:
                     yield Genome((first, self._attached(other, other_copies, rails, 1)), (across,))
 

@@ -10,7 +10,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.aligned import Aligned
 from fabricsearch.fabric.space.halls import Halls
 from fabricsearch.fabric.space.regular import MOST_FOLD, Networks
-from fabricsearch.fabric.space.structures import RATIOS, Leaf, links_of
+from fabricsearch.fabric.space.structures import RATIOS, Leaf, Listing, links_of
 from fabricsearch.fabric.space.values import MOST, divisors
 
 
@@ -19,15 +19,21 @@ class Plain(Halls, Aligned):
 
     def wishes(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
-        singles = map(self._one_network, self._regular.ways(1))
-        return list(dict.fromkeys(chain(self._by_hall(), *singles, self._pairs())))
+        listings: list[tuple[Listing, int]] = [
+            *[(self._by_hall, 1)] * bool(self._legal.floor.hall_gpus),
+            (self._one_network, 1),
+            (self._two_networks, 2),
+            (self._racks_across_rails, 2),
+        ]
+        lists = (self._listed(listing, networks, self._leaves) for listing, networks in listings)
+        return list(dict.fromkeys(chain.from_iterable(lists)))
 
     def _folds(self, leaf: Leaf, rails: int) -> list[int]:
         """The folds to try, other than 1."""
         folds = self._legal.folds(leaf.gbps, rails)[1:] * (leaf.ratio in RATIOS[:2])
         return [fold for fold in folds if fold <= min(MOST_FOLD, leaf.group // 2)]
 
-    def _one_network(self, networks: Networks) -> Iterator[Genome]:
+    def _one_network(self, networks: Networks, leaf: Leaf) -> Iterator[Genome]:
         [(gbps, copies)] = networks
         stacks: list[Callable[[Leaf, Attached, int], Genome]] = [
             partial(self._clos, depth) for depth in (2, 3) if depth <= self._max_tiers
@@ -36,7 +42,7 @@ class Plain(Halls, Aligned):
         if stacks:
             tops += (self._meshed_pods, self._ringed_halves)
         is_fullest = copies == self._legal.copies((), gbps)[-1]
-        for leaf, rails in product(self._leaves(gbps), divisors(self._server)):
+        for rails in divisors(self._server):
             if leaf.ratio == 1:
                 yield Genome((Attached(gbps, MOST, copies, rails),))
             tier, cuts = self._attached(leaf, copies, rails, 1), sorted({copies, copies * rails})

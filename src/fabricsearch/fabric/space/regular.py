@@ -30,6 +30,8 @@ _GPU_EIGHTHS = (2, 3, 4, 4, 4, 4, 5, 6, 6, 7)
 _FILLS = (1, 1, 1, 1, 2, 2, 4, 8)
 """Links between switches take one part in so many of the ports that are left."""
 MOST_FOLD = 32
+_MOST_WAYS = 400
+"""Many NICs give far more ways to share ports among several tiers, so those are sampled."""
 
 
 class Outline(NamedTuple):
@@ -60,7 +62,7 @@ class Regular:
         self._rails = divisors(campaign.cluster.gpus_per_server)
         self._folds = between(2, MOST_FOLD, divisors(self._gpus), (2, 4, 8, 16, 32))
         self.models: list[Model] = [model.ports for model in campaign.hardware.switches]
-        self.ways = cache(lambda count: list(self._networks(count)))
+        self.ways = cache(self._ways)
         """The ways to share a GPU's ports among so many attached tiers."""
 
     def outlines(self, structures: Iterable[Genome], parts: int) -> Iterator[Outline]:
@@ -73,15 +75,25 @@ class Regular:
             if ways := self.ways(sum(isinstance(t, Attached) for t in group[0].tiers)):
                 yield Outline(parts, 1 not in _link_sets(group[0])[: len(ways[0])], group, ways)
 
-    def _networks(self, count: int, load: Ports = ()) -> Iterator[Networks]:
-        if not count:
-            yield ()
-            return
-        for gbps in self._legal.nic_speeds(load):
-            for copies in self._legal.copies(load, gbps):
-                for rest in self._networks(count - 1, with_ports(load, gbps, copies)):
-                    if not rest or rest[0] <= (gbps, copies):
-                        yield ((gbps, copies), *rest)
+    def _ways(self, count: int) -> list[Networks]:
+        ways = (
+            [way for rest in self.ways(count - 1) for way in self._with_one_more(rest)]
+            if count
+            else [()]
+        )
+        is_long = count > 1 and len(ways) > _MOST_WAYS
+        return sorted(Random(count).sample(ways, _MOST_WAYS)) if is_long else ways
+
+    def _with_one_more(self, networks: Networks) -> Iterator[Networks]:
+        """A further tier has no faster ports than the last, and no more if they are as fast."""
+        load: Ports = ()
+        for ports in networks:
+            load = with_ports(load, *ports)
+        last = networks[-1] if networks else (MOST, MOST)
+        for gbps in self._legal.speeds:
+            for copies in self._legal.copies(load, gbps) if gbps <= last[0] else ():
+                if (gbps, copies) <= last:
+                    yield (*networks, (gbps, copies))
 
     def wish(self, outline: Outline, networks: Networks, random: Random) -> Genome:
         """One on those ports, with any switch, rails and fold.

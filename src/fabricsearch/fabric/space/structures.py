@@ -1,7 +1,9 @@
 """The usual ways to join a tier of leaves, each sized from its switch alone."""
 
-from collections.abc import Iterator
-from itertools import product
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
+from itertools import chain, islice, product, starmap
+from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,11 +12,13 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import attached_size, ceil_div
 from fabricsearch.fabric.space.legal import Legal
-from fabricsearch.fabric.space.regular import Model, Regular, top_switches
+from fabricsearch.fabric.space.regular import Model, Networks, Regular, top_switches
 from fabricsearch.fabric.space.values import divisors, nearest
 
 RATIOS = (1, 2, 3, 7)
 """Of a leaf's bandwidth down to its bandwidth up. Folded and crossed tiers take the first two."""
+MOST_WISHES = 65_000
+"""No listing gives more, so that a long catalogue does not hold up the first proposal."""
 
 
 class Leaf(NamedTuple):
@@ -27,6 +31,10 @@ class Leaf(NamedTuple):
     ratio: int
 
 
+Listing = Callable[[Networks, Leaf], Iterator[Genome]]
+"""It gives some structures on one way of attaching the GPUs, and on one leaf."""
+
+
 class Structures:
     """Makes the wishes that the lists of plain wirings consist of."""
 
@@ -34,14 +42,25 @@ class Structures:
         self._legal, self._regular = legal, regular
         self._gpus, self._server = campaign.cluster.gpus, campaign.cluster.gpus_per_server
         self._max_tiers = campaign.limits.max_tiers
+        self._leaves = cache(self._all_leaves)
 
-    def _leaves(self, gbps: int) -> Iterator[Leaf]:
+    def _listed(
+        self, listing: Listing, networks: int, leaves: Callable[[int], Sequence[Leaf]]
+    ) -> list[Genome]:
+        """Its wishes on every way and leaf, or on a sample of those if that would be too many."""
+        cases = [(way, leaf) for way in self._regular.ways(networks) for leaf in leaves(way[0][0])]
+        Random(0).shuffle(cases)
+        wishes = chain.from_iterable(starmap(listing, cases))
+        return list(dict.fromkeys(islice(wishes, MOST_WISHES)))
+
+    def _all_leaves(self, gbps: int) -> list[Leaf]:
         """Links between switches are as fast as the GPUs' ports, or the switch's fastest."""
-        for model, ratio in product(self._regular.models, RATIOS):
-            if gbps in model:
-                for link_gbps in sorted({gbps, self._fastest(model)}):
-                    group = max(2, model[gbps] * ratio // (ratio + 1))
-                    yield Leaf(model, gbps, group, link_gbps, ratio)
+        return [
+            Leaf(model, gbps, max(2, model[gbps] * ratio // (ratio + 1)), link_gbps, ratio)
+            for model, ratio in product(self._regular.models, RATIOS)
+            if gbps in model
+            for link_gbps in sorted({gbps, self._fastest(model)})
+        ]
 
     def _fastest(self, model: Model) -> int:
         return max(speed for speed in self._legal.speeds if speed in model)
