@@ -16,7 +16,6 @@ from fabricsearch.search.moves import Moves
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED
-from tests.open_bugs import open_bug
 from tests.search.world import World, small_campaign
 
 SPACE = Space(SUITE["03-multiplane-experts"].load())
@@ -53,7 +52,7 @@ def test_the_best_of_a_structure_is_tuned_though_it_is_behind_the_front():
 @pytest.mark.parametrize(
     ("copies", "proposals", "least"),
     [
-        pytest.param(1, 1000, 100, marks=open_bug("islands-get-less-than-their-share")),
+        (1, 1000, 100),
         (16, 1000, 100),
         (1, 1500, 120),
         (16, 1500, 120),

@@ -113,9 +113,14 @@ class Preselection:
             self._offered.add(hash(candidate.genome))
             self._candidates.append(candidate)
 
+    @property
+    def is_short(self) -> bool:
+        """Whether it has none chosen, and too few to choose from."""
+        return not self._chosen and len(self._candidates) < 2 * self._round
+
     def take(self) -> Candidate | None:
         """The next chosen candidate, or None if there are too few to choose from."""
-        if not self._chosen and len(self._candidates) >= 2 * self._round:
+        if not (self._chosen or self.is_short):
             self._choose()
         return self._chosen.pop() if self._chosen else None
 
