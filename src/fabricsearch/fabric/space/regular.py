@@ -76,11 +76,9 @@ class Regular:
                 yield Outline(parts, 1 not in _link_sets(group[0])[: len(ways[0])], group, ways)
 
     def _ways(self, count: int) -> list[Networks]:
-        ways = (
-            [way for rest in self.ways(count - 1) for way in self._with_one_more(rest)]
-            if count
-            else [()]
-        )
+        if not count:
+            return [()]
+        ways = [way for rest in self.ways(count - 1) for way in self._with_one_more(rest)]
         is_long = count > 1 and len(ways) > _MOST_WAYS
         return sorted(Random(count).sample(ways, _MOST_WAYS)) if is_long else ways
 
