@@ -12,7 +12,7 @@ from fabricsearch.service.server.calibrating import parse_new
 from fabricsearch.simulate.workload.costs import model_weights
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.memory import GB, fullest, stage_memory
-from fabricsearch.simulate.workload.parallelism.experts import busiest_message
+from fabricsearch.simulate.workload.parallelism.experts import busiest_message, usual_message
 from fabricsearch.simulate.workload.summary import summarize
 from tests.cli.support import small
 from tests.open_bugs import open_bug
@@ -116,7 +116,6 @@ def test_no_token_goes_twice_to_a_server_or_an_expert():
         assert summarize(job, cluster).fabric_bytes.get("all_to_all", 0) <= most * (1 + 1e-9)
 
 
-@open_bug("uneven-experts-overload-shared-links")
 def test_uneven_experts_add_nothing_to_the_bytes_of_a_whole_all_to_all():
     def whole_bytes(imbalance):
         job = {"model": MODEL | EXPERTS, "parallel": {"ep": 64}, "global_batch": 64}
@@ -124,8 +123,9 @@ def test_uneven_experts_add_nothing_to_the_bytes_of_a_whole_all_to_all():
         campaign = small_campaign(64, job)
         sent = place_job(campaign.workloads[0], campaign.cluster).collective("all_to_all")
         return sum(
-            steps * one.senders.shape[1] * one.receivers.shape[1] * one.message_bytes.sum()
+            steps * max(1, width * (width - 1)) * one.message_bytes.sum()
             for one, steps in sent.rounds
+            for width in one.senders.shape[1:]
         )
 
     assert whole_bytes(4) == pytest.approx(whole_bytes(1))
@@ -139,7 +139,9 @@ def test_a_hot_experts_server_gets_the_tokens_that_a_drawn_router_sends_it(imbal
     dice = np.random.default_rng(1)
     scores = dice.random((40_000, 64))
     scores[:, 0] = np.where(dice.random(len(scores)) < imbalance * 4 / 64, -1, 2)
-    visits = (np.argsort(scores)[:, :4] < 64 // servers).any(axis=1).mean()
+    server = np.argsort(scores)[:, :4] // (64 // servers)
+    visits, others = ((server == number).any(axis=1).mean() for number in (0, 1))
+    assert usual_message(job, 1 / servers) * 4 / servers == pytest.approx(others, rel=0.02)
     assert busiest_message(job, 1 / servers) * 4 / servers == pytest.approx(visits, rel=0.02)
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.jobs import Loads, PaceOf
 from fabricsearch.simulate.screen.load import Load
-from fabricsearch.simulate.screen.transfers import leaves_servers, peers
+from fabricsearch.simulate.screen.transfers import leaves_servers, peers_in
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
@@ -64,7 +64,7 @@ def _sent(job: Job) -> list[tuple[Traffic, float]]:
         (
             traffic,
             traffic.mean(traffic.message_bytes * steps * times.take(traffic.stage)),
-            peers(one),
+            peers_in(traffic),
         )
         for index, one in enumerate(job.collectives)
         if leaves_servers(job, index).any()

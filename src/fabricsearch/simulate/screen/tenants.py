@@ -25,7 +25,7 @@ from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import PaceOf, ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.sums import Deviation, Sum
-from fabricsearch.simulate.screen.transfers import leaves_servers, peers
+from fabricsearch.simulate.screen.transfers import leaves_servers, peers_in
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 
@@ -66,7 +66,8 @@ class Member(NamedTuple):
         for one in alone.transfers if job.workload.tenancy else ():
             is_mixed = one.collective == len(job.collectives)
             if is_mixed or leaves_servers(job, one.collective).any():
-                count = 1 if is_mixed else peers(job.collectives[one.collective])
+                sent = () if is_mixed else job.collectives[one.collective].rounds
+                count = peers_in(sent[one.place].traffic) if sent else 1
                 own = [(_ALL_STAGES, one.load), *((lone.stage, lone.load) for lone in one.alone)]
                 own += [(_EVENED, one.smaller.evened)] if one.smaller else []
                 of_load |= {load: count for _, load in own}

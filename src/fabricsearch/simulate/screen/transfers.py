@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from operator import mul
 from typing import NamedTuple
 
 import numpy as np
@@ -150,9 +151,18 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
             yield Meeting(index, int(collective[row]), int(place[row]), load, own + others, foreign)
 
 
-def peers(collective: Collective) -> int:
-    """How many messages a GPU sends in each round."""
-    return max(1, int(collective.rounds[0].traffic.receivers.shape[1]) - 1)
+def peers(collective: Collective) -> float:
+    """How many messages a GPU sends in a round. If rounds differ, each counts by its size."""
+    counts = [peers_in(traffic) for traffic, _ in collective.rounds]
+    if len(set(counts)) == 1:
+        return counts[0]
+    sizes = [_most_bytes(traffic) * steps for traffic, steps in collective.rounds]
+    return math.fsum(map(mul, counts, sizes)) / math.fsum(sizes)
+
+
+def peers_in(traffic: Traffic) -> int:
+    """How many messages each sender in a row sends."""
+    return max(1, int(traffic.receivers.shape[1]) - 1)
 
 
 def leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:

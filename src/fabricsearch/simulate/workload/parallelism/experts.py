@@ -4,6 +4,9 @@ A router that keeps `top_groups` of its `expert_groups` is taken to visit each k
 the rest at random among them. DeepSeek-V3's tokens then reach 3.1, 4.0, 5.7 and 6.9 servers of 4,
 8, 16 and 32. Where expert-parallel groups lie unevenly on servers, the server that saves least sets
 the size for its stage.
+
+A hot expert only moves tokens. Under fair sharing all messages go on until the other experts' have
+ended, so what it has beyond those is a second round. It is on the first member of every group.
 """
 
 from math import inf, prod
@@ -18,6 +21,7 @@ from fabricsearch.simulate.workload.traffic import (
     Collective,
     Gpus,
     Timing,
+    Traffic,
     one_round,
     spaced_groups,
     traffic_between,
@@ -35,15 +39,23 @@ class Experts(Parallelism):
         return {"ep": spaced_groups(self.grid, parallel.ep, parallel.etp)}
 
     def collectives(self) -> tuple[Collective, ...]:
-        """One all-to-all in every expert group. All messages are as large as the busiest's."""
+        """One all-to-all in every expert group, and then what a hot expert has beyond the rest."""
         groups, workload = self.groups()["ep"], self.workload
-        members = workload.parallel.ep
+        members, size = workload.parallel.ep, self.cluster.gpus_per_server
         has_experts = self.costs.moe_layers.reshape(-1, len(groups)).any(axis=0) & (members > 1)
-        stage_bytes = np.where(has_experts, self.costs.routed_bytes / members, 0.0)
+        usual, busiest = np.zeros((2, len(groups)))
         for stage in np.flatnonzero(has_experts):
-            of_server = _least_share(groups[stage] // self.cluster.gpus_per_server)
-            stage_bytes[stage] *= busiest_message(workload, of_server)
-        rounds = one_round(traffic_between(groups, groups, stage_bytes))
+            of_server = _least_share(groups[stage] // size)
+            usual[stage] = usual_message(workload, of_server)
+            busiest[stage] = busiest_message(workload, of_server)
+        even_bytes = self.costs.routed_bytes / members
+        rounds = one_round(traffic_between(groups, groups, even_bytes * usual))
+        if (hot := np.flatnonzero(busiest > usual)).size:
+            excess_bytes = even_bytes * (busiest - usual)
+            each = (
+                self._excess(groups[stage], stage, excess_bytes[stage]) for stage in hot.tolist()
+            )
+            rounds += one_round(Traffic._make(map(np.concatenate, zip(*each, strict=True))))
         return (Collective(_NAME, "all-to-all", rounds, Timing.IN_PASSES),)
 
     def in_pass(self, stretches: list[Stretch], chunk: int, backward: bool) -> list[Stretch]:
@@ -54,6 +66,51 @@ class Experts(Parallelism):
         free, *rest = stretches
         send = Send(_NAME, "all_to_all")
         return [Stretch(free.compute_s / count, send, self.workload.ep_overlap, count), *rest]
+
+    def _excess(self, groups: Gpus, stage: int, size_bytes: float) -> Traffic:
+        """A message from each hot GPU of a stage to each other member of its group.
+
+        Under deepep all a group's members in the hot server are hot. Where members relay, a message
+        crosses the fabric to the one in its receiver's server that is nearest its sender's rail.
+        """
+        size, is_deepep = self.cluster.gpus_per_server, self.workload.dispatcher == "deepep"
+        server = groups // size
+        is_hot = groups == groups[:, :1]
+        if is_deepep and _least_share(server) < 1:
+            is_hot = server == server[:, :1]
+        group, member = np.nonzero(is_hot)
+        hot, others = groups[group, member, None], groups[group]
+        receivers = _on_rails(hot, others, size) if is_deepep or self.cluster.pxn else others
+        senders = np.broadcast_to(hot, others.shape)[others != hot, None]
+        stages, sizes = np.full(len(senders), stage, np.int32), np.full(len(senders), size_bytes)
+        return Traffic(senders, receivers[others != hot, None], stages, sizes)
+
+
+def _on_rails(senders: Gpus, receivers: Gpus, size: int) -> Gpus:
+    """For each receiver in another server, the one there that most surely has its row's rail.
+
+    GPUs share a rail if the number of rails divides the distance between their places.
+    """
+    begins = np.diff(receivers // size, prepend=-1) != 0
+    merit = np.gcd(receivers - senders, size) * size + (size - 1 - receivers % size)
+    best = np.maximum.reduceat(merit.ravel(), np.flatnonzero(begins))
+    place = size - 1 - best[begins.cumsum() - 1].reshape(receivers.shape) % size
+    is_near = receivers // size == senders // size
+    return np.where(is_near, receivers, receivers // size * size + place).astype(np.int32)
+
+
+def usual_message(workload: Workload, of_server: float) -> float:
+    """As `busiest_message`, for a GPU or a server that has no hot expert."""
+    model, imbalance = workload.model, workload.expert_imbalance
+    if workload.dispatcher != "deepep" or of_server == 1:
+        return 1 - (imbalance - 1) / max(1, model.experts - 1)
+    kept = copies_kept(model, of_server)
+    if imbalance == 1:
+        return kept
+    rest = model.with_derived(experts=model.experts - 1, top_k=model.top_k - 1)
+    share = of_server * model.experts / rest.experts
+    visits = rest.top_k and copies_kept(rest, share) * rest.top_k * share
+    return kept + _drawn(workload) * (visits / (model.top_k * of_server) - kept)
 
 
 def busiest_message(workload: Workload, of_server: float) -> float:
@@ -69,8 +126,13 @@ def busiest_message(workload: Workload, of_server: float) -> float:
     if workload.expert_imbalance == 1:
         return kept
     copies = model.top_k * of_server
-    drawn = (workload.expert_imbalance - 1) * model.top_k / (model.experts - model.top_k)
-    return kept + drawn * (1 - kept * copies) / copies
+    return kept + _drawn(workload) * (1 - kept * copies) / copies
+
+
+def _drawn(workload: Workload) -> float:
+    """The share of the tokens that take the hot expert for certain. The rest choose evenly."""
+    model = workload.model
+    return (workload.expert_imbalance - 1) * model.top_k / (model.experts - model.top_k)
 
 
 def copies_kept(model: Model, share: float) -> float:
