@@ -373,3 +373,54 @@ The sweep made the screens dearer, and less noise made fine scores about 40% dea
 Since 0.8.0, members of a front are ordered, ties are re-checked, tenants are simulated together and fine scores weigh sprayed paths by their loads. Each cost something on its own inputs, and one machine needs over half an hour for the job's work alone.
 So: **what do those fixes cost the whole job, and where does its time go now? What holds up reads and saving when the leader loses power?**
 That takes one calm run, one with that fault, and `benchmarks/later/wide-stages.yaml` alone, on 125 workers and five nodes of 8 cores. Their logs are kept, to replay policies on and to pool references from.
+
+The runs were of a wheel of `bfa0a82b`. The fixed loop took 0.186 s at the median, against 0.165 in part 6. **The fixes had made the job far slower than their own measurements suggested,** so the wide campaign was left for later, and the run with the fault was cancelled at 44 s.
+The audits build every order again, and had not ended after five minutes, so these logs were not audited, nor their fronts judged.
+
+| Seed 501 | Measured | 0.8.0 | The limit |
+| --- | --- | --- | --- |
+| The slowest of the ten, s | **Over 150:** teams 02 and 07 were cancelled then | 82 | 109 for this work, and about 10 for what is needed, as in part 1 |
+| Core-seconds | 108,500 | 64,200 | 8,900 |
+| Searching, with proposing | 53,900 | 39,700 | 5,600 |
+| Fine scores, and their number | 39,700, 60,100 | 21,700, 38,500 | 2,000 |
+| Finals | 2,900 | 2,900 with the orders | 1,300 |
+| Orders, and their number | **12,000, 44,200** | | |
+| Workers' last screen: half, 90%, all, s | 119, 127, 151 | 67, 68, 72 | |
+| Their last fine score | 119, 122, 151 | 71, 72, 73 | |
+| Their last final score, piece or order | 131, 146, 151 | 77, 79, 82 | |
+| Campaigns' last new wiring: half, nine, all | 49, 101, 110 | 34, 61, 67 | |
+| A read: typical, slowest 1%, ms | 56, 1,515 | 80, 445 | A round trip is 2. |
+
+| Workers' cores, of 1,000 | Up to the 90% (147 s) | 10 to 20 s | 80 to 90 s | After 130 s |
+| --- | --- | --- | --- | --- |
+| Building, keying and pricing | 49 | 111 | 23 | 0 |
+| Screens and bounds | 295 | 693 | 203 | 0 |
+| Fine and final scores | 288 | 24 | 648 | 0 |
+| Orders | 79 | 10 | 53 | 3 |
+| Proposing | 26 | 91 | 7 | 0 |
+| Sending | 29 | 39 | 31 | 12 |
+| Disk | 0 | 0 | 0 | 0 |
+| Taken by the hosts | 12 | 18 | 11 | 3 |
+| Waiting for a breeder to have tasks | **210** | 0 | 2 | **997** |
+| Waiting for claims, an answer, a turn or the start | 10 | 5 | 10 | 0 |
+
+| Team | Done, s | Screens, bounds and dropped, core-s | Exact screens | Fine (count) | Orders (count) |
+| --- | --- | --- | --- | --- | --- |
+| 01 | 64 | 3,260 | 54,600 | 666 (1,782) | 518 (1,963) |
+| 02 | | 2,674 | 33,200 | **8,406 (16,881)** | **3,294 (14,993)** |
+| 03 | 85 | 3,042 | 20,300 | 2,710 (3,771) | 496 (1,295) |
+| 04 | 110 | 4,917 | 49,300 | **6,990 (12,526)** | 724 (4,171) |
+| 05 | 54 | 2,033 | 17,600 | 1,391 (4,023) | 502 (2,502) |
+| 06 | 91 | 3,615 | 35,900 | 4,261 (7,932) | 732 (3,773) |
+| 07 | | 3,035 | 16,100 | 660 (3,173) | 1,492 (3,348) |
+| 08 | 74 | 2,898 | 20,600 | 684 (1,510) | 698 (3,084) |
+| 09 | 132 | 10,117 | 33,800 | 6,857 (4,831) | 1,800 (4,638) |
+| 10 | 129 | 14,488 | 19,900 | 7,086 (3,644) | 1,739 (4,428) |
+
+**Why the last ones were last.** The last machines were of usual speed.
+
+- **More work, from three fixes that had been timed only one score at a time, or on small budgets.** Fine scores now weigh sprayed paths by their loads and screens do not, so the rule of the largest gap re-checked ten times as many wirings on team 02. A member's worst failure is confirmed as an outage and a bound's was not, so fewer bounds could end. And almost every re-checked wiring was ordered, even on plain quotes.
+- **Waiting for their own rounds.** From 125 s on, teams 02 and 07 made their orders a few at a time, on under ten cores.
+
+The nodes used 24 of their 40 cores, and 30 at the peak. With two campaigns left and almost nothing saved, the readers still kept 11 busy.
+When the leader lost power at 16 s, campaigns saved nothing for up to 6 s, the slowest 1% of reads took 3.1 s, and the slowest 21 s.
