@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.decision import question as planning
+from fabricsearch.decision.contest import FEWEST_PEERS
 from fabricsearch.decision.filters import Filters, Question, figure
 from fabricsearch.decision.point import points
 from fabricsearch.decision.question import Evidence
@@ -193,6 +194,24 @@ def test_a_settled_question_has_rechecked_all_that_its_plain_rules_name(seed):
     firsts = [p.key for p in screened.order if wins(p, 1 - world.standing.gap, 0.001)][:60]
     assert world.standing.settled and firsts and done.issuperset(likely + firsts)
     assert likely or not seed % 2
+
+
+@pytest.mark.parametrize(("odd_s", "is_peer"), [(1.015, True), (1.08, False)])
+def test_a_large_gain_calls_for_rechecks_only_of_wirings_that_screen_no_faster(odd_s, is_peer):
+    """A thousand wirings are within 1% of the best. One that costs more has gained 1.5%."""
+    world = World(0, wirings=0, price=1000)
+    rows = [(5000 + n, 1) for n in range(FEWEST_PEERS)] + [(6000, odd_s), (100, 1.015)]
+    rows += [(101 + n / 100, 1.02 + n / 1e6) for n in range(1000)]
+    for number, row in enumerate(rows):
+        true = samples.result(number, *row, 0.9)
+        for stage, scored in world.scores.items():
+            gain = 0.015 * (row[0] == 6000 and stage != "screen")
+            scored[true.key] = at(stage, true, -gain)
+    world.log = [*world.scores["screen"].values()]
+    world.log += [*world.scores["fine"].values()][: FEWEST_PEERS + 2]
+    rechecks = sum(result.stage == "fine" for result in world.settle(Question()))
+    assert world.standing.settled and world.regret(Question()) == 0
+    assert rechecks == 1000 if is_peer else rechecks < 200
 
 
 def test_a_tight_bound_gets_its_fine_score_beside_its_screen():

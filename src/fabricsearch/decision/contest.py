@@ -46,6 +46,8 @@ _FIRST_SCATTER, _FIRST_FINALISTS = 0.5, 2
 """As if so many final scores had strayed from their estimates by this share of the saved error."""
 _NEAR, _LEAST_GAP = 0.1, 0.01
 """The gap is taken from wirings within the first share of the best, and is at least the second."""
+FEWEST_PEERS = 500
+"""The fastest so many re-checked wirings are peers of every wiring: see journal/race-peers.md."""
 _LEAST_DELAY = 0.03
 """It is added to every delay behind the fastest wiring, since the fabric holds that up too."""
 _DISAPPOINTMENT, _FINAL_ERROR = 1.5, 0.4
@@ -329,30 +331,48 @@ class Contest:
         """Which wirings are challengers whatever their estimates, so that anyone can check those.
 
         They are the best screen, the bounds that beat it, and all that would beat the best fine
-        score by as much as a pick may be off, if they gained the gap, or shed as large a part of
-        their delay as any re-checked wiring has.
+        score by as much as a pick may be off, if they gained as much as one of their peers has.
         """
         estimates, values = self._estimates, self._values
-        hoped, checked = estimates.points.copy(), estimates.checked
-        share = np.full(len(hoped), self._least_share)
-        if self._floor_s and len(checked):
-            delays = np.log((hoped[:, _TIME] / self._floor_s).clip(1)) + _LEAST_DELAY
-            gains = np.log(hoped[checked, _TIME] / estimates.fine_points[:, _TIME])
-            share = np.minimum(share, np.exp(-np.max(gains / delays[checked]) * delays))
-        hoped[:, _TIME] = np.maximum(hoped[:, _TIME] * share, self._floor_s)
+        hoped = estimates.points.copy()
+        hoped[:, _TIME] = np.maximum(hoped[:, _TIME] * self._shares_by_peers(), self._floor_s)
         bar = self._best_fine * (1 - MOST_REGRET) if math.isfinite(self._best_fine) else 0
         passes = self._is_admitted & self._is_candidate
         best = values[passes & ~estimates.is_bound].min(initial=np.inf)
         leads = passes & (values <= np.where(estimates.is_bound, best * (1 - WORTH), best))
         return np.asarray(leads | self._could_win(self._saved.at(hoped), bar))
 
-    @cached_property
+    def _shares_by_peers(self) -> Values | float:
+        """What is left of each step, if it gains its peers' gap or sheds as much of its delay.
+
+        A wiring's *peers* are the re-checked ones whose screens are no slower than its own. The
+        screen errs in the time that a fabric loses, so slower wirings say little of faster ones.
+        """
+        steps_s, checked = self._estimates.points[:, _TIME], self._estimates.checked
+        if not (self._floor_s and len(checked)):
+            return self._least_share
+        delays = np.log((steps_s / self._floor_s).clip(1)) + _LEAST_DELAY
+        shed = np.log(steps_s[checked] / self._estimates.fine_points[:, _TIME]) / delays[checked]
+        order = np.argsort(steps_s[checked])
+        theirs_s = steps_s[checked[order]]
+        least_s = theirs_s[:FEWEST_PEERS][-1]
+        last = np.searchsorted(theirs_s, steps_s.clip(least_s), side="right") - 1
+        by_gap = np.minimum.accumulate(self._near_shares[order])[last]
+        return np.asarray(
+            np.minimum(by_gap, np.exp(-np.maximum.accumulate(shed[order])[last] * delays))
+        )
+
+    @property
     def _least_share(self) -> float:
-        """Of a fine step over its screen's, among the re-checked wirings near the best."""
+        return float(self._near_shares.min(initial=1))
+
+    @cached_property
+    def _near_shares(self) -> Values:
+        """Each re-check's step over its screen's if it gained near the best, or else 1."""
         checked, fine = self._estimates.checked, self._estimates.fine_points
         is_near = self._training(self._saved.pick(checked).at(fine)) <= self._bar * (1 + _NEAR)
         shares = fine[:, _TIME] / self._estimates.points[checked, _TIME]
-        return float(shares[is_near].min(initial=1))
+        return np.where(is_near, shares.clip(0, 1), 1)
 
     def _at_final(self) -> tuple[Entrants, Values, Values]:
         """The re-checked wirings' likely final scores, and the usual shift and scatter of those.
