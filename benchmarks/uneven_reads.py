@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import aiohttp
 
 from benchmarks.service.cluster import milliseconds, sleep_until
+from fabricsearch.cli.client.transport import CONNECT_TIMEOUT_S, FIRST_SILENCE_S
 
 _HOT = 3
 _PATHS = {"status": "", "screen front": "/front?stage=screen", "fine front": "/front"}
@@ -23,22 +24,29 @@ async def _read(tokens: dict[str, str], rate: float, ended: Event) -> dict[str, 
     random, seconds = Random(0), defaultdict(list)
     servers, ca = os.environ["FABRICSEARCH_SERVERS"].split(","), os.environ.get("FABRICSEARCH_CA")
     connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
-    timeout = aiohttp.ClientTimeout(connect=2, total=20)
+    first, later = (
+        aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=silence_s)
+        for silence_s in (FIRST_SILENCE_S, 20)
+    )
 
     async def one(campaign: str, kind: str, due_at: float) -> None:
-        """Like the client, it tries the next server after a failure."""
+        """It begins at any server. Like the client, it leaves a silent one for the next listed."""
         headers = {"Authorization": f"Bearer {tokens[campaign]}", "Accept-Encoding": "zstd"}
-        for server in random.sample(servers, len(servers)):
+        at = random.randrange(len(servers))
+        for tries, server in enumerate(servers[at:] + servers[:at]):
             try:
                 url = f"{server}/v1/campaigns/{campaign}{_PATHS[kind]}"
-                async with session.get(url, headers=headers, raise_for_status=True) as reply:
+                timeout = later if tries else first
+                async with session.get(url, headers=headers, timeout=timeout) as reply:
                     await reply.read()
                 break
             except (aiohttp.ClientError, TimeoutError):
                 seconds["failed tries"].append(time.time() - due_at)
         seconds[kind].append(time.time() - due_at)
 
-    session = aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False)
+    session = aiohttp.ClientSession(
+        connector=connector, raise_for_status=True, auto_decompress=False
+    )
     async with session, asyncio.TaskGroup() as group:
         everyone, due_at = list(tokens), time.time()
         while not ended.is_set():

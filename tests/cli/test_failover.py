@@ -232,6 +232,13 @@ def test_quick_failures_do_not_lengthen_the_wait_for_a_silent_server(monkeypatch
     assert (client.send(), client.now_s) == (b"b", pytest.approx(4 + 5))
 
 
+@pytest.mark.parametrize("timeout_s", [5, 30])
+def test_a_read_leaves_a_server_after_three_missed_signs_of_life(monkeypatch, timeout_s):
+    client = Scripted(monkeypatch, "ab", lambda host, _: {"a": None, "b": 200}[host])
+    answer = client.transport.send(transport.Request("GET", "/", timeout_s=timeout_s))
+    assert (answer, client.now_s) == (b"b", pytest.approx(3))
+
+
 def test_it_gives_up_when_its_patience_ends(monkeypatch):
     client = Scripted(monkeypatch, "a", lambda *_: None)
     with pytest.raises(Unreachable):

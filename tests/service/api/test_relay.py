@@ -69,3 +69,33 @@ async def test_a_long_read_is_awaited_while_its_server_works(monkeypatch, path, 
     async with RawTestServer(working) as home, aclosing(Peers(bool, "cluster", None)) as peers:
         answer = await peers.ask(f"http://127.0.0.1:{home.port}", Question("GET", path, {}))
         assert bool(answer) == is_awaited
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+async def test_a_body_that_stalls_is_given_up_once_its_node_is_silent(monkeypatch, is_lost):
+    alive, goes_on = {True}, asyncio.Event()
+
+    async def stalling(request):
+        response = web.StreamResponse(headers={"Content-Length": "4"})
+        await response.prepare(request)
+        await response.write(b"ha")
+        await goes_on.wait()
+        await response.write(b"lf")
+        return response
+
+    def is_alive(_):
+        if answer:  # It is asked only after a stall.
+            asked.set()
+        return bool(alive)
+
+    answer, asked = None, asyncio.Event()
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 3600)
+    async with RawTestServer(stalling) as home, aclosing(Peers(is_alive, "cluster", None)) as peers:
+        answer = await peers.ask(f"http://127.0.0.1:{home.port}", Question("GET", "/", {}))
+        if is_lost:
+            alive.clear()
+        async with answer, asyncio.timeout(60):
+            reading = asyncio.create_task(answer.body())
+            await asked.wait()
+            goes_on.set()
+            assert await reading == (None if is_lost else b"half")

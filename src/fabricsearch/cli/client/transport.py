@@ -7,7 +7,7 @@ import ssl
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import httpx
@@ -21,7 +21,9 @@ from fabricsearch.prose.text import printable
 from fabricsearch.service.common.hosts import THROUGH_PROXY, proxy_for
 from fabricsearch.service.server.api.shapes import Error
 
-_CONNECT_TIMEOUT_S = 2
+CONNECT_TIMEOUT_S = 2
+FIRST_SILENCE_S = 3
+"""A read first waits only so long, if there are other servers. One at work speaks every second."""
 _MAX_DOUBLINGS = 5
 _PAUSE_S = 0.25
 _TRY_AGAIN = (502, 503, 504)
@@ -141,10 +143,13 @@ class Transport:
     def send(self, request: Request, patience_s: float | None = None) -> bytes:
         """The body of the answer, from whichever server gives one."""
         retries, with_no_worker = self.retries(patience_s), set()
+        first = request
+        if request.method == "GET" and self._servers[1:]:
+            first = replace(request, timeout_s=min(request.timeout_s, FIRST_SILENCE_S))
         while True:
             silent_at_s = time.monotonic() + 2 * self._timeout_s(request, retries)
             try:
-                return b"".join(self.attempt(request, retries))
+                return b"".join(self.attempt(request if retries.count else first, retries))
             except Broken as error:
                 if isinstance(error, _NoWorker) and not request.waits_for_a_worker:
                     with_no_worker.add(retries.server)
@@ -169,7 +174,7 @@ class Transport:
                 params={name: v for name, v in request.query.items() if v is not None},
                 content=request.body,
                 headers=request.headers,
-                timeout=httpx.Timeout(timeout_s, connect=_CONNECT_TIMEOUT_S),
+                timeout=httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S),
             ) as response:
                 if not response.is_success:
                     raise _refusal(response)

@@ -4,11 +4,11 @@ import asyncio
 import logging
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from http import HTTPStatus
 from types import SimpleNamespace
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import aiohttp
 from aiohttp import hdrs
@@ -27,6 +27,8 @@ _CONNECT_S = 1.5
 _TIMEOUT_S = 5
 """Long, since answering in place of a server that is only busy would add to the store's load."""
 _LONG_READ_S = 60
+_STALLED_S = 0.5
+"""A body that has stopped for so long is given up, if its node has fallen silent too."""
 _SHUNNED_S = 15
 _OPENING_AT_ONCE = 1
 _KEPT_OPEN_S = 60
@@ -55,10 +57,35 @@ Hedge = Callable[[], tuple[str, Question] | None]
 """Whom else to ask, and what."""
 
 
-class _Answer(aiohttp.ClientResponse):
-    """aiohttp would pass over a 102 too, but then wait for the next message without limit."""
+class Answer(aiohttp.ClientResponse):
+    """Another server's response."""
+
+    is_alive: Callable[[], bool]
+    """Whether that server is."""
+
+    async def chunks(self) -> AsyncIterator[bytes]:
+        """Yield the body as it arrives. A machine that loses power closes no connection."""
+        while not self.content.at_eof():
+            try:
+                async with asyncio.timeout(_STALLED_S) as limit:
+                    chunk = await self.content.readany()
+            except TimeoutError:
+                if not limit.expired():
+                    raise
+                if not self.is_alive():
+                    raise aiohttp.ServerDisconnectedError from None
+            else:
+                yield chunk
+
+    async def body(self) -> bytes | None:
+        """Return all of it, or None if it breaks off."""
+        try:
+            return b"".join([chunk async for chunk in self.chunks()])
+        except (aiohttp.ClientError, TimeoutError):
+            return None
 
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        """aiohttp would pass over a 102 too, but then wait for the next message without limit."""
         protocol = connection.protocol
         assert protocol is not None
         while True:
@@ -92,14 +119,14 @@ class Peers:
             read_bufsize=BUFFERS_BYTES // 4,
             headers={CLUSTER: cluster},
             auto_decompress=False,
-            response_class=_Answer,
+            response_class=Answer,
             trace_configs=[tracing],
             skip_auto_headers=[hdrs.ACCEPT_ENCODING],
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(sock_read=_TIMEOUT_S, connect=_CONNECT_S),
         )
 
-    async def ask(self, url: str, question: Question) -> aiohttp.ClientResponse | None:
+    async def ask(self, url: str, question: Question) -> Answer | None:
         """An answer whose body has yet to be read, or None on any trouble."""
         if not self._is_worth_asking(url):
             return None
@@ -120,9 +147,7 @@ class Peers:
         finally:
             asking.cancel()
 
-    async def ask_hedged(
-        self, url: str, question: Question, hedge: Hedge
-    ) -> aiohttp.ClientResponse | None:
+    async def ask_hedged(self, url: str, question: Question, hedge: Hedge) -> Answer | None:
         """The same for a quick read. If it is late, a second server is asked, and either answers.
 
         The slower answer is still read, since breaking it off would cost a busy server a handshake.
@@ -170,13 +195,13 @@ class Peers:
         self._turns[url] = turns, time.monotonic()
         return turns
 
-    async def _ask(self, url: str, question: Question) -> aiohttp.ClientResponse:
+    async def _ask(self, url: str, question: Question) -> Answer:
         """A server whose handler hangs gives signs of life too, so every read has a limit."""
         is_read = question.method == "GET"
         turns = self._turns_at(url) if is_read else asyncio.Semaphore()
         limit_s = _LONG_READ_S if question.is_long else _TIMEOUT_S
         async with turns, asyncio.timeout(limit_s if is_read else None):
-            return await self._session.request(
+            response = await self._session.request(
                 question.method,
                 URL(url + question.path, encoded=True),
                 data=question.body or None,
@@ -184,22 +209,17 @@ class Peers:
                 allow_redirects=False,
                 trace_request_ctx=turns,
             )
+        answer = cast(Answer, response)
+        answer.is_alive = partial(self._is_alive, url)
+        return answer
 
 
 async def _add_a_turn(_: aiohttp.ClientSession, trace: SimpleNamespace, __: object) -> None:
     trace.trace_request_ctx.release()
 
 
-async def _discard(asking: asyncio.Task[aiohttp.ClientResponse | None]) -> None:
+async def _discard(asking: asyncio.Task[Answer | None]) -> None:
     if answer := await asking:
         async with answer:
-            async for _ in answer.content.iter_any():
+            async for _ in answer.chunks():
                 pass
-
-
-async def body_of(answer: aiohttp.ClientResponse) -> bytes | None:
-    """A response's body, or None if it breaks off."""
-    try:
-        return await answer.read()
-    except (aiohttp.ClientError, TimeoutError):
-        return None

@@ -23,7 +23,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.server.api.call import BACKEND, is_small, vouch_for
 from fabricsearch.service.server.api.middleware import route_of
 from fabricsearch.service.server.api.patience import while_wanted
-from fabricsearch.service.server.api.peers import CLUSTER, Peers, Question, body_of
+from fabricsearch.service.server.api.peers import CLUSTER, Answer, Peers, Question
 from fabricsearch.service.server.api.sending import (
     ANSWERS,
     BUFFERS_BYTES,
@@ -37,7 +37,7 @@ from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.store.base import Unavailable
 
 _Hop = Literal["mirror", "home"]
-_Ask = Callable[[Question], Awaitable[aiohttp.ClientResponse | None]]
+_Ask = Callable[[Question], Awaitable[Answer | None]]
 
 _RELAYED = "X-Relayed"
 """Says as what a server is asked. A mirror may ask the home, and a home asks nobody."""
@@ -82,7 +82,7 @@ class _Copy:
         async with answer:
             if answer.status != HTTPStatus.NOT_MODIFIED:
                 self.is_too_large = (answer.content_length or 0) > _COPY_BYTES
-                self.body = None if self.is_too_large else await body_of(answer)
+                self.body = None if self.is_too_large else await answer.body()
                 self.status, self.headers = answer.status, _among(answer.headers, _PASSED_BACK)
 
 
@@ -135,9 +135,7 @@ class Relay:
     def _new_copy(self, campaign: str, url: str, path: str, *headers: tuple[str, str]) -> _Copy:
         return _Copy(partial(self._ask_hedged, campaign, url), path, dict(headers))
 
-    async def _ask_hedged(
-        self, campaign: str, url: str, question: Question
-    ) -> aiohttp.ClientResponse | None:
+    async def _ask_hedged(self, campaign: str, url: str, question: Question) -> Answer | None:
         """A slow server has a mirror stand in, so at most two more follow the log."""
 
         def hedge() -> tuple[str, Question] | None:
@@ -153,7 +151,7 @@ class Relay:
         home = self._homes.home_of(campaign)
         if home and (answer := await self._peers.ask(home, question)):
             async with answer:
-                if answer.status == HTTPStatus.OK and (body := await body_of(answer)):
+                if answer.status == HTTPStatus.OK and (body := await answer.body()):
                     return msgspec.json.decode(body, type=Status)
         return None
 
@@ -221,18 +219,16 @@ async def _send_copy(request: web.Request, copy: _Copy) -> web.StreamResponse | 
     return await send_shared(request, id(copy.body), [copy.body], copy.headers)
 
 
-async def _pass_back(
-    request: web.Request, answer: aiohttp.ClientResponse
-) -> web.StreamResponse | None:
+async def _pass_back(request: web.Request, answer: Answer) -> web.StreamResponse | None:
     headers, size_bytes = _among(answer.headers, _PASSED_BACK), answer.content_length or 0
     if size_bytes <= SMALL_BYTES:
-        body = await body_of(answer)
+        body = await answer.body()
         return (
             None if body is None else web.Response(body=body, status=answer.status, headers=headers)
         )
     async with request.app[ANSWERS].hold(request, min(size_bytes, 2 * BUFFERS_BYTES)) as hold:
         try:
-            return await send_stream(hold, answer.content.iter_any(), answer.status, headers)
+            return await send_stream(hold, answer.chunks(), answer.status, headers)
         except (aiohttp.ClientPayloadError, aiohttp.ServerConnectionError) as error:
             raise Unavailable("The server that had the answer broke it off.") from error
 
