@@ -172,7 +172,7 @@ async def test_a_team_has_few_logs_read_at_once_and_holds_up_no_other(store):
         await asyncio.sleep(0.01)
     assert await weigh("b", "other") == 1 and len(reading) == WEIGHED_AT_ONCE + 1
     may_end.set()
-    assert await crowd == [1] * 200 and len(questions._known) <= 100
+    assert await crowd == [1] * 200 and len(questions._gatherer._known) <= 100
 
 
 async def test_a_hash_of_any_length_does_not_reach_the_store(store):

@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.cli.client.audit_segments import segment_problems
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.question import Evidence
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server.breeder import segments
@@ -16,10 +18,11 @@ from fabricsearch.service.server.breeder.driver import Driver
 from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.breeder.planner import Planner
 from fabricsearch.service.server.breeder.steps import Start, Step
+from fabricsearch.service.server.questions import Questions
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Transaction
 from tests.search.test_offers import with_offers
-from tests.service.core.test_campaigns import api_of
+from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated, wirings
 from tests.service.simulation import checks, users
 from tests.service.simulation.loop import now
@@ -61,7 +64,7 @@ async def seconds_to_finish(world, campaign):
     await world.finished(campaign)
     seconds = now() - began
     await checks.check_done(world, campaign, exactly=True)
-    await world.until(lambda: not world.store.select(layout.segments(campaign)))
+    await world.until(lambda: not world.store.select(layout.prefix(layout.BREEDERS)))
     await checks.check_lookup(world, campaign)
     return seconds
 
@@ -98,6 +101,77 @@ async def test_an_audit_makes_the_segments_again_and_notices_a_wrong_one(world):
     assert len(stored) > 5 and not list(segment_problems(stored, [], log))
     log[0] = replace(log[0], cost=1)
     assert f"position {stored[0][0]} " in next(segment_problems(stored, [], log))
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_only_a_long_log_keeps_its_segments_until_it_is_archived(is_long):
+    @simulated()
+    async def test(world):
+        campaign = await put_away(world, RESULTS if is_long else 60)
+        assert bool(world.store.select(layout.segments(campaign))) == is_long
+        await api_of(world).archive(None, campaign, world.copy_of(campaign))
+        assert not world.store.select(layout.segments(campaign))
+
+    test()
+
+
+@simulated()
+async def test_an_extension_of_a_long_log_begins_at_its_segments(world):
+    campaign, world.replay_s = await put_away(world, RESULTS), REPLAY_S / RESULTS
+    began = now()
+    await api_of(world).extend(None, campaign, RESULTS + 40)
+    await world.finished(campaign)
+    assert now() - began < REPLAY_S / 2
+    await checks.check_done(world, campaign, exactly=True)
+
+
+def contents(evidence, _):
+    tables = evidence._estimator.tables
+    return (
+        {name: each for name, each in vars(evidence).items() if isinstance(each, set | int)}
+        | {"_cut": 0},
+        (evidence.rechecks, evidence.failed_screens, evidence.orders.by_key),
+        {
+            stage: {key: rows[at].tobytes() for key, at in tables.places[stage].items()}
+            for stage, rows in [
+                ("bound", tables.rows()),
+                ("screen", tables.rows()),
+                ("fine", tables.fine_rows()),
+            ]
+        },
+        sorted(tables.keys[place] for place in tables.pairs),
+        {offer: contents(own, _) for offer, own in evidence._offers.items()},
+        evidence.plan(Question(1000)),
+    )
+
+
+@pytest.mark.parametrize("offers", [[], ["a", "b"]])
+def test_a_question_reads_only_the_end_of_a_long_log_and_knows_all_of_it(offers):
+    campaign, pages = campaign_named("long", RESULTS, known=True), []
+    if offers:
+        search = campaign.search.model_copy(update={"evaluations": RESULTS})
+        campaign = with_offers(32, dict.fromkeys(offers, 16)).model_copy(update={"search": search})
+
+    async def compute(_, function, *arguments):
+        pages.extend(each for each in arguments if isinstance(each, bytes))
+        return function(*arguments)
+
+    @simulated(wirings=2000)
+    async def test(world):
+        world.make_breeder = lambda start, own, budget: Breeder(
+            start, Division(start.campaign, start.run).search(own, budget)
+        )
+        name, api = await world.submit(campaign), api_of(world)
+        for text in users.CABLE_LISTS[:2] if not offers else ():
+            await api.evaluate(None, name, users.CableList(csv=text), "screen")
+        await world.until(lambda: not world.store.select(layout.prefix(layout.BREEDERS)))
+        questions = Questions(api, api._store, compute)
+        log = [msgspec.convert(each, Result) for each in world.store.results[name]]
+        assert await questions.weigh("team", name, contents) == contents(Evidence(campaign, log), 0)
+        assert await questions.rechecked("team", name) == {r.key for r in log if r.stage == "fine"}
+        assert b"".join(pages).count(b"\n") < len(log) / 4
+
+    test()
 
 
 def garbled(entries):

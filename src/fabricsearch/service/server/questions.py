@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator, Mapping
-from typing import Any, TypeVar, cast
+from typing import TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.question import OUTDATED, Evidence, ScoringPlan
 from fabricsearch.decision.records import Proposal, Standing
@@ -20,6 +19,7 @@ from fabricsearch.service.common.errors import Conflict, Damaged, NoWorker, Revo
 from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.campaigns import Campaigns
+from fabricsearch.service.server.evidence import Compute, Gathered, Gatherer
 from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.service.server.standings import note_standing, settled_questions
 from fabricsearch.simulate.result import SCREENS, Result, Stage
@@ -27,17 +27,12 @@ from fabricsearch.store.base import Store, StoreFull
 from fabricsearch.store.tasks import drop
 
 T = TypeVar("T")
-Compute = Callable[..., Coroutine[None, None, Any]]
-"""Takes a team, a function and its arguments, and calls that where it cannot hold up the server."""
 
 MOST_AT_ONCE = 256
 """Of one team's challengers at one server, however many questions it asks."""
 _LEAST_AT_ONCE = 4
-_CAMPAIGNS_KEPT, _RESULTS_KEPT, _LEAST_SIZE = 8, 500_000, 5000
-"""The evidence of so many is kept, or of more if they are small, as futures are."""
 WEIGHED_AT_ONCE = 4
 """Of one team's campaigns at one server. No other evidence is held than theirs and what is kept."""
-_PAGES_AT_ONCE = 3
 _UNNOTED = StoreFull, Revoked, Damaged, InputError
 """A campaign can do without the note of a standing."""
 _EARLIER: dict[Stage, Iterable[Stage]] = {"screen": ["bound"], "fine": SCREENS}
@@ -54,7 +49,7 @@ class Questions:
 
     def __init__(self, campaigns: Campaigns, store: Store, compute: Compute) -> None:
         self._campaigns, self._store, self._compute = campaigns, store, compute
-        self._known: OrderedDict[str, tuple[Evidence, asyncio.Lock]] = OrderedDict()
+        self._gatherer = Gatherer(campaigns, store, compute)
         self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_AT_ONCE))
         self._turns = defaultdict[str, asyncio.Semaphore](
             lambda: asyncio.Semaphore(WEIGHED_AT_ONCE)
@@ -144,13 +139,17 @@ class Questions:
         """Call a module's function in a child, with the campaign's evidence and its proposals."""
         async with self._turns[team]:
             proposals = await read_proposals(self._store, campaign)
-            evidence = await self._evidence(team, campaign)
-            return cast(T, await self._compute(team, function, evidence, proposals, *arguments))
+            gathered = await self._gatherer.gathered(team, campaign)
+            call = _with_evidence, function, gathered, proposals, *arguments
+            return cast(T, await self._compute(team, *call))
 
     async def rechecked(self, team: str, campaign: str) -> set[str]:
         """The keys of its fine results."""
         async with self._turns[team]:
-            return set((await self._evidence(team, campaign)).rechecks["fine"])
+            gathered = await self._gatherer.gathered(team, campaign)
+            if not gathered.segments:
+                return _rechecked(gathered.later)
+            return cast(set[str], await self._compute(team, _with_evidence, _rechecked, gathered))
 
     async def note_standings(self, team: str | None, campaign: str) -> None:
         """Before it is archived: its own question's, and those of the others that were settled."""
@@ -205,33 +204,6 @@ class Questions:
         await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
         return planned
 
-    async def _evidence(self, team: str, campaign: str) -> Evidence:
-        """It covers all that was saved before the call."""
-        asked = await self._campaigns.campaign(None, campaign)
-        known = self._known.pop(campaign, None) or (Evidence(asked), asyncio.Lock())
-        evidence, turn = self._known[campaign] = known
-        parts: deque[asyncio.Task[Evidence]] = deque()
-        async with turn:
-            pages = self._campaigns.results_after(campaign, "all", evidence.upto)
-            try:
-                async for page in pages:
-                    parts.append(asyncio.create_task(self._compute(team, _read, asked, page)))
-                    if len(parts) == _PAGES_AT_ONCE:
-                        evidence.extend(await parts.popleft())
-                while parts:
-                    evidence.extend(await parts.popleft())
-            finally:
-                drop(parts)
-                await pages.aclose()
-                self._forget_some()
-        return evidence
-
-    def _forget_some(self) -> None:
-        sizes = [max(_LEAST_SIZE, evidence.size) for evidence, _ in self._known.values()]
-        while len(sizes) > _CAMPAIGNS_KEPT and sum(sizes) > _RESULTS_KEPT:
-            del sizes[0]
-            self._known.popitem(last=False)
-
 
 def _planned(
     evidence: Evidence,
@@ -243,8 +215,12 @@ def _planned(
     return evidence.plan(question, proposals, unscorable, asked), proposals
 
 
-def _read(campaign: Campaign, page: bytes) -> Evidence:
-    return Evidence(campaign, _RESULT.decode_lines(page))
+def _with_evidence(function: Callable[..., T], gathered: Gathered, *arguments: object) -> T:
+    return function(gathered.whole(), *arguments)
+
+
+def _rechecked(evidence: Evidence) -> set[str]:
+    return set(evidence.rechecks["fine"])
 
 
 async def all_of(works: list[Coroutine[None, None, T]]) -> list[T]:

@@ -21,7 +21,7 @@ LOOSE_BATCHES = 96
 CHECKPOINT_RESULTS = 50_000
 """A server that opens a running campaign reads at most about this many."""
 _SHORT_LOG_CHECKPOINTS = 3
-"""A shorter log is soon read, and its milestones would take a twentieth more room for good."""
+"""A shorter log is soon read, and its milestones and segments would take more room for good."""
 _TIDY_S = 0.1
 
 
@@ -78,8 +78,8 @@ class LogCompactor:
         progress = replace(progress, counts=counts, searched_to=searched_to, rechecks_pending=0)
         notes = layout.named(layout.PROGRESS, self._campaign), encode(progress)
         spent = [*map(Span, (self._fence.key, layout.bookmark(self._campaign)))]
-        is_short = view.tally.saved() < _SHORT_LOG_CHECKPOINTS * CHECKPOINT_RESULTS
-        spent.append((layout.past if is_short else layout.segments)(self._campaign))
+        if view.tally.saved() < _SHORT_LOG_CHECKPOINTS * CHECKPOINT_RESULTS:
+            spent.append(layout.past(self._campaign))
         adoption = draft.as_summary(repacked=True)
         puts, deletes = [*adoption.puts, notes], [*adoption.deletes, *spent]
         return await landed(self._store, Transaction([*adoption.guards, last_notes], puts, deletes))

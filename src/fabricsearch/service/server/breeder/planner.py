@@ -3,6 +3,8 @@
 It runs beside the breeder and hears the same log, so that no lease waits for a plan.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 import zstandard
 from msgspec import Struct
@@ -28,6 +30,20 @@ class _Part(Struct, frozen=True):
     """Those that say more than their columns do, and the last before each that spent the budget."""
 
 
+def _unpacked(part: bytes) -> _Part:
+    return msgspec.msgpack.decode(zstandard.decompress(part), type=_Part)
+
+
+def evidence_in(campaign: Campaign, parts: Iterable[bytes]) -> Evidence:
+    """Return that of all the results which a planner's parts of the first segments cover."""
+    evidence = Evidence(campaign)
+    for part in map(_unpacked, parts):
+        evidence.load(part.columns)
+        for result in part.heeded:
+            evidence.add(result)
+    return evidence
+
+
 class Planner:
     """Each offer's front and the campaign's own question share one set of estimates."""
 
@@ -42,7 +58,7 @@ class Planner:
     def hear_all(self, heard: Heard) -> bytes:
         """Take in its part of a step. Returns its part of a segment, if one is wanted."""
         if heard.segment:
-            self._load(msgspec.msgpack.decode(zstandard.decompress(heard.segment), type=_Part))
+            self._load(_unpacked(heard.segment))
         self.hear(heard.results)
         return self._cut() if heard.wants_cut else b""
 
