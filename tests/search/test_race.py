@@ -134,6 +134,15 @@ def test_the_cover_is_its_naive_twins(seed):
     assert greedy_cover(*terms).tolist() == naive_cover(*terms)
 
 
+@pytest.mark.parametrize("points", [0, 1, 2, 8, 63, 64, 65, 1000])
+@pytest.mark.parametrize("targets", [0, 1000, 10**9])
+def test_a_staircase_of_any_shape_is_its_naive_twin(points, targets):
+    random = np.random.default_rng(points)
+    front, designs = (random.choice([*range(12), np.inf], (n, 3)) for n in (points, 300))
+    naive = [front[(front <= d)[:, :2].all(axis=1), 2].min(initial=np.inf) for d in designs]
+    assert Staircase(front, targets).least(designs).tolist() == naive
+
+
 def test_the_least_steps_are_their_naive_twins():
     front, designs = np.random.default_rng(1).integers(0, 30, (2, 200, 3)).astype(float)
     naive = [front[(front <= d)[:, ::2].all(axis=1), 1].min(initial=np.inf) for d in designs]

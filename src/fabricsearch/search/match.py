@@ -1,7 +1,6 @@
 """Whether a front holds a design that is as good as a given one, for practical purposes."""
 
-import math
-from functools import cached_property, reduce
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -10,8 +9,10 @@ from numpy.typing import NDArray
 from fabricsearch.search.front import Points
 from fabricsearch.simulate.result import SLACK
 
-_LEAST_SIDE, _MOST_SIDE = 64, 1500
-"""A table costs its side squared, and its look-ups cost the designs, so the two are balanced."""
+_CELLS_A_POINT, _CELLS_A_TARGET, _CELLS_A_LEVEL = 5, 1, 4000
+"""Each takes a level of a `Staircase` as long as filling so many of its cells does."""
+_MOST_CELLS = 1_000_000
+"""Those of one level."""
 
 
 class Tolerance(NamedTuple):
@@ -73,25 +74,49 @@ def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
 
 
 class Staircase:
-    """Some points, in tables that suit so many `targets` in all. Each is made on first use."""
+    """Some points in a range tree, whose shape suits so many `targets` in all.
+
+    The tree divides the points by their first objective, and each node lists its own by the second.
+    So a target takes two binary searches, and then two look-ups at each level.
+    """
 
     def __init__(self, front: Points, targets: int) -> None:
-        side = min(_MOST_SIDE, max(_LEAST_SIDE, 4 * math.isqrt(targets)))
-        starts = range(0, len(front), side)
-        self._tables = [_Table(front[start : start + side]) for start in starts]
+        self._front, self._targets = front, targets
 
     def reaches(self, targets: Points) -> NDArray[np.bool_]:
         """For each target, whether some point is at or below it in all three objectives."""
-        found = np.zeros(len(targets), dtype=np.bool_)
-        for table in self._tables:
-            if len(left := targets[~found]):
-                found[~found] = table.least(left) <= left[:, 2]
-        return found
+        if not len(self._front):
+            return np.zeros(len(targets), dtype=np.bool_)
+        return np.asarray(self.least(targets) <= targets[:, 2])
 
     def least(self, targets: Points) -> NDArray[np.float64]:
         """For each target, the least third objective of the points that reach its other two."""
-        each = (table.least(targets) for table in self._tables)
-        return reduce(np.minimum, each, np.full(len(targets), np.inf))
+        least = np.full(len(targets), np.inf)
+        if not (len(targets) and len(self._front)):
+            return least
+        firsts, seconds, levels = self._tree
+        within_first = np.searchsorted(firsts, targets[:, 0], side="right")
+        within_second = np.searchsorted(seconds, targets[:, 1], side="right")
+        for level in levels:
+            cells = within_first // level.child_size * level.width + within_second
+            np.minimum(least, level.least[cells], out=least)
+            if level.child_size > 1:
+                within_second = level.counts[cells]
+        return least
+
+    @cached_property
+    def _tree(self) -> tuple[Points, Points, list["_Level"]]:
+        front, count = self._front, len(self._front)
+        branches, depth = _shape(count, self._targets)
+        by_first = front[np.argsort(front[:, 0])]
+        ranks, thirds = np.arange(branches**depth), np.full(branches**depth, np.inf)
+        ranks[:count], thirds[:count] = np.argsort(by_first[:, 1]), by_first[:, 2]
+        seconds, levels = by_first[ranks[:count], 1], []
+        for child_size in (branches**height for height in reversed(range(depth))):
+            levels.append(_Level.of(ranks, thirds, branches, child_size))
+            if child_size > 1:
+                ranks = ranks[np.argsort(ranks // child_size, kind="stable")]
+        return by_first[:, 0].copy(), seconds, levels
 
 
 def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
@@ -100,26 +125,46 @@ def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
     return np.asarray(np.logical_and.reduce([columns[i] <= targets[:, i, None] for i in range(3)]))
 
 
-class _Table:
-    """A target takes two binary searches in it.
+class _Level(NamedTuple):
+    """One level of a `Staircase`. Each child of each node has a row of `width` cells.
 
-    Cell i, j is the least third objective among the points that are within the i lowest values of
-    the first and the j lowest of the second.
+    Cell j is about the node's j points that are lowest in the second objective.
     """
 
-    def __init__(self, points: Points) -> None:
-        self._points = points
+    child_size: int
+    width: int
+    least: NDArray[np.float64]
+    """The least third objective of those that are in earlier children."""
+    counts: NDArray[np.int32]
+    """How many of them are in this child."""
 
-    def least(self, targets: Points) -> NDArray[np.float64]:
-        firsts, seconds, cells = self._made
-        row = np.searchsorted(firsts, targets[:, 0], side="right")
-        column = np.searchsorted(seconds, targets[:, 1], side="right")
-        return np.asarray(cells[row, column])
+    @classmethod
+    def of(
+        cls, ranks: NDArray[np.intp], thirds: Points, branches: int, child_size: int
+    ) -> "_Level":
+        """The `ranks` by the first objective are given by node, and then by the second."""
+        nodes = ranks.reshape(-1, 1, size := branches * child_size)
+        children, each = nodes // child_size % branches, np.arange(branches)[:, None]
+        least = np.full((len(nodes), branches, size + 1), np.inf)
+        np.copyto(least[..., 1:], thirds[nodes], where=children < each)
+        counts = np.zeros(least.shape if child_size > 1 else 0, np.int32)
+        if child_size > 1:
+            np.cumsum(children == each, axis=2, out=counts[..., 1:])
+        np.minimum.accumulate(least, axis=2, out=least)
+        return cls(child_size, size + 1, least.ravel(), counts.ravel())
 
-    @cached_property
-    def _made(self) -> tuple[Points, Points, Points]:
-        firsts, rows = np.unique(self._points[:, 0], return_inverse=True)
-        seconds, columns = np.unique(self._points[:, 1], return_inverse=True)
-        cells = np.full((len(firsts) + 1, len(seconds) + 1), np.inf)
-        np.minimum.at(cells, (rows + 1, columns + 1), self._points[:, 2])
-        return firsts, seconds, np.minimum.accumulate(np.minimum.accumulate(cells, axis=0), axis=1)
+
+def _shape(points: int, targets: int) -> tuple[int, int]:
+    """Return the branches of a node and the depth that take the least time, within `_MOST_CELLS`.
+
+    The tree has room for one more point, since a target may reach them all.
+    """
+    shapes = []
+    for depth in range(1, points.bit_length() + 1):
+        branches = int(points ** (1 / depth))
+        while branches**depth <= points:
+            branches += 1
+        cells = (branches + _CELLS_A_POINT) * branches**depth
+        cost = depth * (cells + _CELLS_A_TARGET * targets + _CELLS_A_LEVEL)
+        shapes.append((max(cells, _MOST_CELLS), cost, branches, depth))
+    return min(shapes)[2:]
