@@ -10,7 +10,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.allowances import Proposal, Waiting, by_family, worth_recalling
+from fabricsearch.search.allowances import FEW_LEFT, Proposal, Waiting, by_family, worth_recalling
 from fabricsearch.search.explorer import MOST_STANDBYS, Explorer
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import NEAR_TIE, matched
@@ -43,6 +43,8 @@ _SPARE = 2 * MOST_STANDBYS
 _LONG_HISTORY, _GIVE_WAY_S = 200_000, 3.0
 """Copies take many steps to hear so many results, and its own proposing would slow each step.
 So a successor proposes nothing for as long as most of its starting copies answer so often."""
+_LATEST_PUT_OFF = 1024
+"""Near the budget's end each step asks for a recall. So many usually show that none is due."""
 _BOUNDS_KEPT, _BOUNDS_A_COPY = 32_768, 2048
 
 
@@ -198,6 +200,10 @@ class DividingProposer(Proposer):
         """A copy that proposes one of them meanwhile is told that it is a duplicate."""
         if not self._is_divided:
             return super().recall(unspent)
+        latest = (each for each, _, _ in islice(reversed(self._put_off.values()), _LATEST_PUT_OFF))
+        best = as_points(each.best for each in latest if each.genome not in self._authors)
+        if (~matched(self._front.points(), best)).sum() > FEW_LEFT:
+            return []
         waiting = [each for each in self._promising() if each.genome not in self._authors]
         chosen = worth_recalling(waiting, self._front.points(), unspent)
         for each in chosen:
