@@ -6,13 +6,15 @@ then on a beaten result can come back, so they are taken from all of the stage's
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import Iterable
-from itertools import compress
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import chain, compress, islice
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.orders import Orders
@@ -26,6 +28,18 @@ from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Store
 
 _RESULT, _ENCODE = msgspec.json.Decoder(Result), msgspec.json.encode
+
+
+@dataclass(frozen=True)
+class _Packed:
+    """The first lines of some blocks. Whoever goes through them unpacks them, as a child can."""
+
+    blocks: list[bytes]
+    count: int
+
+    def __iter__(self) -> Iterator[bytes]:
+        unpacked = (zstandard.decompress(block).split(b"\n") for block in self.blocks)
+        return islice(chain.from_iterable(unpacked), self.count)
 
 
 class Scored:
@@ -44,10 +58,7 @@ class Scored:
     async def front(self, orders: Orders, upto: int) -> list[bytes]:
         """The saved lines of that prefix's front. Raises Archived if the log has gone."""
         rows = await self._rows_to(upto)
-        costs, keys = rows["cost"].copy(), rows["key"].tobytes().hex(",", 16).split(",")
-        for place, key in enumerate(keys):
-            if (order := orders.by_key.get(key)) and not order.is_as_priced:
-                costs[place] = np.nan if order.cost is None else order.cost
+        costs = _costs_to_pay(rows, orders)
         places = np.flatnonzero(~np.isnan(costs))
         scores = np.column_stack([costs, rows["step_time_s"], -rows["resilience"]])
         members = places[non_dominated(scores[places])].tolist()
@@ -55,9 +66,10 @@ class Scored:
         self._members = {place: known[place] for place in members}
         return list(self._members.values())
 
-    async def lines(self, upto: int) -> list[bytes]:
+    async def lines(self, upto: int) -> Iterable[bytes]:
         """Those of the whole prefix. Raises Archived if the log has gone."""
-        return list(self._lines(range(len(await self._rows_to(upto)))).values())
+        count = len(await self._rows_to(upto))
+        return _Packed(self._blocks.copy(), count)
 
     async def _rows_to(self, position: int) -> Rows:
         async with self._turn:
@@ -70,7 +82,7 @@ class Scored:
                         self._rows += own.rows.tobytes()
                 self._read_to = position
         rows = np.frombuffer(bytes(self._rows), ROW)
-        return rows[rows["position"] <= position]
+        return rows[: np.searchsorted(rows["position"], position, side="right")]
 
     def _lines(self, places: Iterable[int]) -> dict[int, bytes]:
         """The places must be in order, so that each block is unpacked once."""
@@ -82,13 +94,25 @@ class Scored:
         return found
 
 
+def _costs_to_pay(rows: Rows, orders: Orders) -> NDArray[np.float64]:
+    """Return each row's price, or its order's cost. That of a failed order is NaN."""
+    costs: NDArray[np.float64] = rows["cost"].copy()
+    due = {key: order.cost for key, order in orders.by_key.items() if not order.is_as_priced}
+    keys, ordered = rows["key"].tobytes(), bytes.fromhex("".join(due))
+    beginnings = (np.frombuffer(each, np.uint64)[::2] for each in (keys, ordered))
+    for place in np.flatnonzero(np.isin(*beginnings)).tolist():
+        cost = due.get(keys[16 * place : 16 * place + 16].hex(), costs[place])
+        costs[place] = np.nan if cost is None else cost
+    return costs
+
+
 def front_among(lines: Iterable[bytes], orders: Orders) -> list[bytes]:
     """The lines of the front of some results, of which any may be listed twice."""
     by_key = {(result := _RESULT.decode(line)).key: (result, line) for line in lines}
     return [by_key[member.key][1] for member in orders.front(each for each, _ in by_key.values())]
 
 
-def contenders_among(lines: list[bytes], orders: Orders, campaign: Campaign) -> list[bytes]:
+def contenders_among(lines: Iterable[bytes], orders: Orders, campaign: Campaign) -> list[bytes]:
     """The same for their contenders."""
     by_key = {(result := _RESULT.decode(line)).key: (result, line) for line in lines}
     wirings = points(orders.payable(each for each, _ in by_key.values()))
@@ -111,6 +135,9 @@ class Shown:
         self._saved: dict[bytes, Result] = {}
         self._members: dict[tuple[bytes, bool], _Member] = {}
         self._runs = Runs()
+        self._last: tuple[list[bytes], Orders, list[_Member]] = [], Orders(), []
+        """The last arguments, neither of which ever changes, and what they came to."""
+        self._parts: list[bytes] | None = None
 
     def lines(self, saved: list[bytes], orders: Orders) -> list[bytes]:
         """Return them by cost, then step time, then key."""
@@ -121,10 +148,14 @@ class Shown:
         members = self._sorted(saved, orders)
         if after:
             return [b",".join(member.line for member in members if member.position > after)]
-        first_bytes = bytes.fromhex("".join(member.key[:2] for member in members))
-        return self._runs.of([member.line for member in members], first_bytes)
+        if self._parts is None:
+            first_bytes = bytes.fromhex("".join(member.key[:2] for member in members))
+            self._parts = self._runs.of([member.line for member in members], first_bytes)
+        return self._parts
 
     def _sorted(self, saved: list[bytes], orders: Orders) -> list[_Member]:
+        if saved is self._last[0] and orders is self._last[1]:
+            return self._last[2]
         self._saved = {line: self._saved.get(line) or _RESULT.decode(line) for line in saved}
         known, self._members = self._members, {}
         for line, result in self._saved.items():
@@ -132,4 +163,5 @@ class Shown:
                 own = orders.priced(result)
                 member = _Member(own.cost, own.step_time_s, own.key, own.position, _ENCODE(own))
             self._members[name] = member
-        return sorted(self._members.values())
+        self._last, self._parts = (saved, orders, sorted(self._members.values())), None
+        return self._last[2]

@@ -156,15 +156,15 @@ class View:
             return part.contenders
         kept, campaign = part.kept(), begin(self._weighers[stage].question())
         try:
-            lines = await self._scored[stage].lines(upto)
+            scored = await self._scored[stage].lines(upto)
         except Archived:
             await self.refresh()
             if self.tally.stages[stage] is not part:  # It was archived meanwhile.
                 return await self.contenders(stage)
             if part.weighed_to < self.tally.searched_to:
                 return []
-            lines = kept
-        lines = await self.aside(contenders_among, lines, orders, await campaign)
+            scored = kept
+        lines = await self.aside(contenders_among, scored, orders, await campaign)
         if stamp > (part.contenders_of or (0, 0)):  # A later request may have been quicker.
             part.contenders, part.contenders_of, part.weighed_to = lines, stamp, upto
             part.contender_rows, part.weighed_by = b"", ""
