@@ -5,7 +5,9 @@ import contextlib
 import os
 import socket
 import time
+from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -21,6 +23,7 @@ from fabricsearch.service.server.api import patience
 from fabricsearch.service.server.api.offload import Offload
 from fabricsearch.service.server.app import serve_api
 from fabricsearch.service.server.assembly import Server
+from fabricsearch.service.server.campaigns import Campaigns
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 
@@ -237,6 +240,30 @@ async def test_a_list_has_the_counts_of_each_running_campaigns_home(store):
             async with as_admin(asked) as session:
                 listed = await (await session.get("/v1/campaigns")).json()
             assert [status["spent"] for status in listed] == [7, 0, 0]
+
+
+@pytest.mark.parametrize(("change", "body"), [("cancel", None), ("extend", {"budget": 9})])
+async def test_a_change_is_answered_with_the_status_at_the_campaigns_home(store, change, body):
+    """The server that made it may need many seconds to open a long log."""
+
+    async def changed(*_):
+        pass
+
+    near = CountingCampaigns(1)
+    near.header = AsyncMock(return_value=SimpleNamespace(simulators={}))
+    near.futures, near._change, near._store = AsyncMock(return_value=[]), changed, store
+    near._context = SimpleNamespace(room=AsyncMock())
+    for name in "cancel", "extend", "_extend", "_status_soon":
+        setattr(near, name, partial(getattr(Campaigns, name), near))
+    async with (
+        serving(store, CountingCampaigns(7)) as home_url,
+        serving(store, near, home_url) as url,
+        serving(store, near) as alone,
+    ):
+        for asked, spent in (url, 7), (alone, 1):
+            async with as_admin(asked) as session:
+                answer = await session.post(f"/v1/campaigns/c/{change}", json=body)
+                assert (await answer.json())["spent"] == spent
 
 
 async def test_one_team_cannot_take_every_helper_process():

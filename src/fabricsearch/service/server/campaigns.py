@@ -42,7 +42,7 @@ from fabricsearch.service.server.closings import Closings
 from fabricsearch.service.server.evaluations import UserEvaluations
 from fabricsearch.service.server.extension import check_budget, extended
 from fabricsearch.service.server.reader.index import Wanted
-from fabricsearch.service.server.reader.readers import Readers
+from fabricsearch.service.server.reader.readers import AskHome, Readers
 from fabricsearch.service.server.reader.view import Views, read_header
 from fabricsearch.service.server.receipts import Once
 from fabricsearch.service.server.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
@@ -302,7 +302,12 @@ class Campaigns(Readers):
         return await self._find(campaign, Wanted.key(stage, key))
 
     async def extend(
-        self, team: str | None, campaign: str, budget: int, idempotency_key: str | None = None
+        self,
+        team: str | None,
+        campaign: str,
+        budget: int,
+        idempotency_key: str | None = None,
+        ask_home: AskHome | None = None,
     ) -> Status:
         """Set a larger total budget, and search on.
 
@@ -314,10 +319,15 @@ class Campaigns(Readers):
             return budget
 
         once = Once(campaign, team or "", idempotency_key, f"extend to {budget}")
-        return await self._extend(team, once, total, budget)
+        return await self._extend(team, once, total, ask_home, budget)
 
     async def extend_by(
-        self, team: str | None, campaign: str, more: int, idempotency_key: str | None = None
+        self,
+        team: str | None,
+        campaign: str,
+        more: int,
+        idempotency_key: str | None = None,
+        ask_home: AskHome | None = None,
     ) -> Status:
         """Add to the budget, or to what is spent: textbook builds may have passed a small one.
 
@@ -332,13 +342,14 @@ class Campaigns(Readers):
         # Only a receipt shows whether an unanswered commit has added it.
         key = idempotency_key or f"{self._context.settings.run}-{next(self._requests)}"
         once = Once(campaign, team or "", key, f"extend by {more}")
-        return await self._extend(team, once, total)
+        return await self._extend(team, once, total, ask_home)
 
     async def _extend(
         self,
         team: str | None,
         once: Once,
         total: Callable[[Control, int], int],
+        ask_home: AskHome | None,
         budget: int | None = None,
     ) -> Status:
         """`budget` is the total, if that is known before anything is read."""
@@ -352,7 +363,7 @@ class Campaigns(Readers):
                 raise Archived(campaign)
             if versions.is_outdated(simulators):
                 raise Conflict(versions.refusal(campaign, simulators))
-            spent = (await self.status(team, campaign)).spent
+            spent = (await self._status_soon(team, campaign, ask_home)).spent
             return extended(campaign, control, total(control, spent), spent, timestamp())
 
         if not await once.is_done(self._store):
@@ -361,10 +372,15 @@ class Campaigns(Readers):
             except StoreFull:
                 await self.status(team, campaign)  # Making room would not bring back a deleted one.
                 raise
-        return await self._change(team, once, change)
+        await self._change(team, once, change)
+        return await self._status_soon(team, campaign, ask_home)
 
     async def cancel(
-        self, team: str | None, campaign: str, idempotency_key: str | None = None
+        self,
+        team: str | None,
+        campaign: str,
+        idempotency_key: str | None = None,
+        ask_home: AskHome | None = None,
     ) -> Status:
         """Stop its search and its futures', and keep the results. What has ended stays as it is."""
 
@@ -379,7 +395,8 @@ class Campaigns(Readers):
             for future in futures:
                 with contextlib.suppress(Damaged, NotFound):
                     await self._change(None, once._replace(campaign=future), cancelled)
-        return await self._change(team, once, cancelled)
+        await self._change(team, once, cancelled)
+        return await self._status_soon(team, campaign, ask_home)
 
     async def close(self, team: str | None, campaign: str, for_s: float) -> Status:
         """Take no new evaluations for so long, unless it is running. 0 opens it again."""
@@ -463,7 +480,7 @@ class Campaigns(Readers):
 
     async def _change(
         self, team: str | None, once: Once, change: Callable[[Control], Awaitable[Control | None]]
-    ) -> Status:
+    ) -> None:
         """Change the control record, and see that the campaign then has an assignment."""
         campaign = once.campaign
         header = await self.header(team, campaign)
@@ -492,7 +509,12 @@ class Campaigns(Readers):
             if await landed(self._store, Transaction(receipt.guards, puts, [spans[-1]])):
                 self._assigned.set()
                 break
-        return await self.status(team, campaign)
+
+    async def _status_soon(
+        self, team: str | None, campaign: str, ask_home: AskHome | None
+    ) -> Status:
+        """Its home follows its log already, where this server might take seconds to open it."""
+        return (ask_home and await ask_home(campaign)) or await self.status(team, campaign)
 
     async def _note_no_change(self, once: Once, guards: list[Guard], refusal: str = "") -> bool:
         """Or a late copy of the request would find another state, and change that."""

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -60,6 +61,7 @@ from fabricsearch.service.server.api.shapes import (
 from fabricsearch.service.server.archiving import Copy
 from fabricsearch.service.server.calibrating import calibrated, parse_new, submission_problems
 from fabricsearch.service.server.reader.prefix import prefix_named
+from fabricsearch.service.server.reader.readers import AskHome
 from fabricsearch.service.server.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
@@ -363,15 +365,24 @@ async def extend(call: Call) -> web.Response:
     """Raise the budget, and search on from the saved results."""
     asked, key = await call.body(Extension), call.idempotency_key
     if asked.budget and not asked.by:
-        return reply(await call.campaigns.extend(call.team, call.id, asked.budget, key))
+        return reply(
+            await call.campaigns.extend(call.team, call.id, asked.budget, key, _ask_home(call))
+        )
     if asked.by and not asked.budget:
-        return reply(await call.campaigns.extend_by(call.team, call.id, asked.by, key))
+        return reply(
+            await call.campaigns.extend_by(call.team, call.id, asked.by, key, _ask_home(call))
+        )
     raise InputError('Send either "budget", the new total, or "by", the evaluations to add.')
 
 
 async def cancel(call: Call) -> web.Response:
     """Stop a campaign and its futures. What they have saved stays."""
-    return reply(await call.campaigns.cancel(call.team, call.id, call.idempotency_key))
+    key = call.idempotency_key
+    return reply(await call.campaigns.cancel(call.team, call.id, key, _ask_home(call)))
+
+
+def _ask_home(call: Call) -> AskHome:
+    return partial(call.request.app[RELAY].status_at_home, call.request)
 
 
 async def close(call: Call) -> web.Response:

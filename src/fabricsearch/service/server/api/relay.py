@@ -110,7 +110,7 @@ class Relay:
         self, request: web.Request, team: str | None, futures: bool = False
     ) -> list[Status]:
         """An active campaign's is exact too, unless its home gives none."""
-        campaigns, ask_home = request.app[BACKEND].campaigns, partial(self._status, request)
+        campaigns, ask_home = request.app[BACKEND].campaigns, partial(self.status_at_home, request)
 
         async def is_empty(campaign: str) -> bool:
             first = layout.batches(campaign)._replace(limit=1)
@@ -145,7 +145,8 @@ class Relay:
 
         return await self._peers.ask_hedged(url, question, hedge)
 
-    async def _status(self, request: web.Request, campaign: str) -> Status | None:
+    async def status_at_home(self, request: web.Request, campaign: str) -> Status | None:
+        """Return the exact status, unless this server is the home or the home gives none."""
         headers = _among(request.headers, (hdrs.AUTHORIZATION,)) | {_RELAYED: "home"}
         question = Question("GET", f"/v1/campaigns/{campaign}", headers)
         home = self._homes.home_of(campaign)
