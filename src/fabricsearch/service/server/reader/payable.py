@@ -5,10 +5,9 @@ then on a beaten result can come back, so they are taken from all of the stage's
 """
 
 import asyncio
-from bisect import bisect_right
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from itertools import chain, compress, islice
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from itertools import compress, islice
 from typing import NamedTuple
 
 import msgspec
@@ -20,90 +19,159 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import contender_table
-from fabricsearch.search.front import non_dominated
+from fabricsearch.search.front import Points, non_dominated
+from fabricsearch.search.match import reached
 from fabricsearch.service.log.batch import ROW, Rows
-from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.service.log.cursor import Cursor, Page
 from fabricsearch.service.server.reader.edition import Runs
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Store
 
+_LINES_A_BLOCK = 64
+"""They are compressed together. One that comes back to the front takes its whole block."""
+_FIRST_LINES = 512
+"""If none of so many has a price that is only a floor, no order is expected to overrule any."""
 _RESULT, _ENCODE = msgspec.json.Decoder(Result), msgspec.json.encode
+_Places = NDArray[np.intp]
 
 
-@dataclass(frozen=True)
-class _Packed:
-    """The first lines of some blocks. Whoever goes through them unpacks them, as a child can."""
+@dataclass
+class _Lines:
+    """Results as JSON, most of them compressed. Whoever goes through them unpacks them."""
 
-    blocks: list[bytes]
-    count: int
+    blocks: list[bytes] = field(default_factory=list)
+    loose: list[bytes] = field(default_factory=list)
 
     def __iter__(self) -> Iterator[bytes]:
-        unpacked = (zstandard.decompress(block).split(b"\n") for block in self.blocks)
-        return islice(chain.from_iterable(unpacked), self.count)
+        for block in range(len(self.blocks) + 1):
+            yield from self._unpacked(block)
+
+    def extend(self, lines: list[bytes]) -> None:
+        each = iter(lines := self.loose + lines)
+        for _ in range(len(lines) // _LINES_A_BLOCK):
+            self.blocks.append(zstandard.compress(b"\n".join(islice(each, _LINES_A_BLOCK)), 1))
+        self.loose = list(each)
+
+    def first(self, count: int) -> "_Lines":
+        block, rest = divmod(count, _LINES_A_BLOCK)
+        return _Lines(self.blocks[:block], self._unpacked(block)[:rest])
+
+    def at(self, places: Iterable[int]) -> dict[int, bytes]:
+        found, unpacked, lines = {}, -1, list[bytes]()
+        for place in sorted(places):
+            if (block := place // _LINES_A_BLOCK) != unpacked:
+                unpacked, lines = block, self._unpacked(block)
+            found[place] = lines[place % _LINES_A_BLOCK]
+        return found
+
+    def _unpacked(self, block: int) -> list[bytes]:
+        if block == len(self.blocks):
+            return self.loose
+        return zstandard.decompress(self.blocks[block]).split(b"\n")
+
+
+class _PaidFront:
+    """The front of a growing list of rows, under a growing set of orders."""
+
+    def __init__(self) -> None:
+        self.lines: dict[int, bytes] = {}
+        """The members' by place, in the order of their costs and then of their steps."""
+        self._members: _Places = np.zeros(0, np.intp)
+        self._points: Points = np.zeros((0, 3))
+        """Of every row. One whose order has failed costs NaN."""
+        self._ordered: list[str] = []
+        """The keys of the orders, as they were saved."""
+
+    def can_advance_to(self, rows: Rows, orders: Orders) -> bool:
+        first_orders = list(islice(orders.by_key, len(self._ordered)))
+        return len(rows) >= len(self._points) and first_orders == self._ordered
+
+    def advance_to(self, rows: Rows, orders: Orders, lines: _Lines) -> None:
+        """An old row can join only if its cost has changed, or that of a member that beat it."""
+        before, new = self._points, rows[len(self._points) :]
+        added = np.column_stack([new["cost"], new["step_time_s"], -new["resilience"]])
+        _pay(added, new, orders.by_key)
+        now = np.concatenate([before, added])
+        later = dict(islice(orders.by_key.items(), len(self._ordered), None))
+        _pay(now, rows[: len(before)], later)
+        may_join = np.ones(len(now), np.bool_)
+        may_join[: len(before)] = now[: len(before), 0] != before[:, 0]
+        may_join |= reached(before[self._members[may_join[self._members]]], now)
+        may_join[self._members] = True
+        places = np.flatnonzero(may_join & ~np.isnan(now[:, 0]))
+        places = places[non_dominated(now[places])]
+        places = places[np.lexsort((now[places, 1], now[places, 0]))]
+        known = self.lines | lines.at(np.setdiff1d(places, self._members, True).tolist())
+        self.lines = {place: known[place] for place in places.tolist()}
+        self._members, self._points = places, now
+        self._ordered += later
+
+
+def _pay(scores: Points, rows: Rows, orders: Mapping[str, Result]) -> None:
+    """Give the first of the scores, which are those rows', the costs of their orders."""
+    if not (len(rows) and orders):
+        return
+    keys = rows["key"].tobytes()
+    ours, theirs = (
+        np.frombuffer(x, np.uint64)[1::2] for x in (keys, bytes.fromhex("".join(orders)))
+    )
+    for place in np.flatnonzero(np.isin(ours, theirs)).tolist():
+        order = orders.get(keys[16 * place : 16 * place + 16].hex())
+        if order and not order.is_as_priced:
+            scores[place, 0] = np.nan if order.cost is None else order.cost
 
 
 class Scored:
-    """Every scored result of one stage. The log is read only when they are wanted."""
+    """Every scored result of one stage.
+
+    It takes them from its view's pages while it is level with those, and expects to be needed.
+    Otherwise it reads the log itself, when they are wanted.
+    """
 
     def __init__(self, store: Store, campaign: str, partitions: int, stage: Stage) -> None:
         self._cursor = Cursor.at_start(store, campaign, partitions)
-        self._stage, self._turn, self._read_to = ALL_STAGES.index(stage), asyncio.Lock(), 0
-        self._rows = bytearray()
-        self._starts: list[int] = []
-        self._blocks: list[bytes] = []
-        """The lines from each of those places on, compressed."""
-        self._members: dict[int, bytes] = {}
-        """The lines of the last front, by place."""
+        self._stage, self._turn = ALL_STAGES.index(stage), asyncio.Lock()
+        self._complete_to = 0
+        """It has every result up to this position."""
+        self._is_needed = False
+        self._rows, self._lines, self._front = bytearray(), _Lines(), _PaidFront()
+
+    def follow(self, page: Page, after: int) -> None:
+        """Take in the page that comes next after that position, unless there would be a gap."""
+        is_expected = self._is_needed or len(self._rows) < _FIRST_LINES * ROW.itemsize
+        if is_expected and after <= self._complete_to:
+            self._add(page)
 
     async def front(self, orders: Orders, upto: int) -> list[bytes]:
         """The saved lines of that prefix's front. Raises Archived if the log has gone."""
         rows = await self._rows_to(upto)
-        costs = _costs_to_pay(rows, orders)
-        places = np.flatnonzero(~np.isnan(costs))
-        scores = np.column_stack([costs, rows["step_time_s"], -rows["resilience"]])
-        members = places[non_dominated(scores[places])].tolist()
-        known = self._members | self._lines([n for n in members if n not in self._members])
-        self._members = {place: known[place] for place in members}
-        return list(self._members.values())
+        front = self._front if self._front.can_advance_to(rows, orders) else _PaidFront()
+        front.advance_to(rows, orders, self._lines)
+        if upto == self._complete_to:
+            self._front = front
+        return list(front.lines.values())
 
     async def lines(self, upto: int) -> Iterable[bytes]:
         """Those of the whole prefix. Raises Archived if the log has gone."""
-        count = len(await self._rows_to(upto))
-        return _Packed(self._blocks.copy(), count)
+        return self._lines.first(len(await self._rows_to(upto)))
 
     async def _rows_to(self, position: int) -> Rows:
+        self._is_needed = True
         async with self._turn:
-            if self._read_to < position:
+            if self._complete_to < position:
                 async for page in self._cursor.catch_up():
-                    rows = page.rows
-                    if own := page[(rows["stage"] == self._stage) & ~np.isnan(rows["cost"])]:
-                        self._blocks.append(zstandard.compress(b"\n".join(own.lines()), 1))
-                        self._starts.append(len(self._rows) // ROW.itemsize)
-                        self._rows += own.rows.tobytes()
-                self._read_to = position
+                    self._add(page)
         rows = np.frombuffer(bytes(self._rows), ROW)
         return rows[: np.searchsorted(rows["position"], position, side="right")]
 
-    def _lines(self, places: Iterable[int]) -> dict[int, bytes]:
-        """The places must be in order, so that each block is unpacked once."""
-        found, unpacked, lines = {}, -1, list[bytes]()
-        for place in places:
-            if (block := bisect_right(self._starts, place) - 1) != unpacked:
-                unpacked, lines = block, zstandard.decompress(self._blocks[block]).split(b"\n")
-            found[place] = lines[place - self._starts[block]]
-        return found
-
-
-def _costs_to_pay(rows: Rows, orders: Orders) -> NDArray[np.float64]:
-    """Return each row's price, or its order's cost. That of a failed order is NaN."""
-    costs: NDArray[np.float64] = rows["cost"].copy()
-    due = {key: order.cost for key, order in orders.by_key.items() if not order.is_as_priced}
-    keys, ordered = rows["key"].tobytes(), bytes.fromhex("".join(due))
-    beginnings = (np.frombuffer(each, np.uint64)[::2] for each in (keys, ordered))
-    for place in np.flatnonzero(np.isin(*beginnings)).tolist():
-        cost = due.get(keys[16 * place : 16 * place + 16].hex(), costs[place])
-        costs[place] = np.nan if cost is None else cost
-    return costs
+    def _add(self, page: Page) -> None:
+        rows = page.rows
+        is_own = (rows["stage"] == self._stage) & ~np.isnan(rows["cost"])
+        if own := page[is_own & (rows["position"] > self._complete_to)]:
+            self._lines.extend(lines := own.lines())
+            self._rows += own.rows.tobytes()
+            self._is_needed = self._is_needed or any(b'"may_cost_more":true' in x for x in lines)
+        self._complete_to = int(rows["position"].max(initial=self._complete_to))
 
 
 def front_among(lines: Iterable[bytes], orders: Orders) -> list[bytes]:
@@ -126,14 +194,17 @@ class _Member(NamedTuple):
     key: str
     position: int
     line: bytes
+    first_byte: int
+    """Of its key."""
+    is_ordered: bool
 
 
 class Shown:
     """Turns saved lines into `priced` ones. It keeps the last, since a front changes little."""
 
     def __init__(self) -> None:
-        self._saved: dict[bytes, Result] = {}
-        self._members: dict[tuple[bytes, bool], _Member] = {}
+        self._members: dict[bytes, _Member] = {}
+        """By their saved lines."""
         self._runs = Runs()
         self._last: tuple[list[bytes], Orders, list[_Member]] = [], Orders(), []
         """The last arguments, neither of which ever changes, and what they came to."""
@@ -149,19 +220,24 @@ class Shown:
         if after:
             return [b",".join(member.line for member in members if member.position > after)]
         if self._parts is None:
-            first_bytes = bytes.fromhex("".join(member.key[:2] for member in members))
+            first_bytes = bytes([member.first_byte for member in members])
             self._parts = self._runs.of([member.line for member in members], first_bytes)
         return self._parts
 
     def _sorted(self, saved: list[bytes], orders: Orders) -> list[_Member]:
         if saved is self._last[0] and orders is self._last[1]:
             return self._last[2]
-        self._saved = {line: self._saved.get(line) or _RESULT.decode(line) for line in saved}
         known, self._members = self._members, {}
-        for line, result in self._saved.items():
-            if not (member := known.get(name := (line, result.key in orders.by_key))):
-                own = orders.priced(result)
-                member = _Member(own.cost, own.step_time_s, own.key, own.position, _ENCODE(own))
-            self._members[name] = member
+        for line in saved:
+            member = known.get(line)
+            if not member or member.is_ordered != (member.key in orders.by_key):
+                member = _priced(line, orders)
+            self._members[line] = member
         self._last, self._parts = (saved, orders, sorted(self._members.values())), None
         return self._last[2]
+
+
+def _priced(line: bytes, orders: Orders) -> _Member:
+    own = orders.priced(_RESULT.decode(line))
+    marks = int(own.key[:2], 16), own.key in orders.by_key
+    return _Member(own.cost, own.step_time_s, own.key, own.position, _ENCODE(own), *marks)

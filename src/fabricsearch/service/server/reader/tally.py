@@ -182,7 +182,9 @@ class Tally(Struct, dict=True):
         if doubtful := [order for order in new if not order.is_as_priced]:
             finals = self._finals_if_old(doubtful[0])
             due = (o for o in doubtful if o.key not in finals or o.overrules(finals[o.key]))
-            self._overruling = Orders([*self._overruling.by_key.values(), *due])
+            known, self._overruling = self._overruling, Orders(due)
+            self._overruling.by_key = known.by_key | self._overruling.by_key
+            self._overruling.position = max(known.position, self._overruling.position)
         self._orders_read = len(lines)
         if self._overruling.position <= upto:
             return self._overruling

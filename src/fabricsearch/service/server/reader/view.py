@@ -80,9 +80,7 @@ class View:
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
         self.shown = defaultdict[tuple[str, Stage], Shown](Shown)
         """For each stage's `front` and its `contenders`, once orders overrule prices."""
-        self._scored = {
-            stage: Scored(store, campaign, header.partitions, stage) for stage in SCORED_STAGES
-        }
+        self._scored = self._nothing_scored()
 
     @property
     def aside(self) -> Aside:
@@ -92,6 +90,8 @@ class View:
     async def follow(self) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
         async for page in self.cursor.catch_up():
+            for scored in self._scored.values():
+                scored.follow(page, after=self.tally.position)
             self._prefixes.extend(self.tally.add(page))
             if self.index:
                 self.index.add(page)
@@ -239,10 +239,15 @@ class View:
         try:
             await self._read_on()
         except Archived:
+            self._scored = self._nothing_scored()  # Every server then knows the same.
             await self._start_from(self.cursor.control.summary)
             self.cursor.is_past_summary = True
             await self._read_on()
         self.current_at_s = began_s
+
+    def _nothing_scored(self) -> dict[Stage, Scored]:
+        source = self._store, self.campaign, self.header.partitions
+        return {stage: Scored(*source, stage) for stage in SCORED_STAGES}
 
     async def _read_on(self) -> None:
         async for _ in self.follow():
