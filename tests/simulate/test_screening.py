@@ -8,14 +8,15 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.match import MATCH
 from fabricsearch.search.race.aims import FAR_SHARE
-from fabricsearch.simulate import giving_up, screening
+from fabricsearch.simulate import confirming, giving_up, screening
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
 from fabricsearch.simulate.result import SLACK, PutOff, Rivals, is_sound
 from fabricsearch.simulate.screen import stage
 from fabricsearch.simulate.screen.fluid import Fluid
-from fabricsearch.simulate.screen.worst.guesses import Guesses
+from fabricsearch.simulate.screen.worst.guesses import Guessed, Guesses
 from tests.fabric.campaigns import cable_list
+from tests.simulate.failure_cases import random_trials
 from tests.simulate.screen.test_short_cuts import FORWARDING, RING_OF_LEAVES, campaign_with
 from tests.simulate.test_evaluator import MOE, RELAYING, TOP_OF_RACK, UNEVEN
 from tests.simulate.test_evaluator import scored as scored_among
@@ -91,10 +92,23 @@ def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_
     assert bound.failure_s == bound.drained_s == exact.packed_s
 
 
+@pytest.mark.parametrize("seed", [1, 8, 21, 25, 27])
+def test_a_rival_that_is_as_resilient_by_its_outage_wins_without_the_search(seed, monkeypatch):
+    trials = random_trials(seed)
+    evaluator, candidate = trials.evaluator, trials.candidate
+    exact = evaluator.score(candidate, "screen")
+    with monkeypatch.context() as by_the_table:
+        by_the_table.setattr(confirming, "_MILD", math.inf)
+        assert evaluator.score(candidate, "screen").resilience > exact.resilience
+    monkeypatch.delattr(screening, "worst_failures")
+    bound = evaluator.score(candidate, "screen", rivals := Rivals.of([(0, 0, exact.resilience)]))
+    assert bound.stage == "bound" and is_right(bound, [], rivals, exact)
+
+
 def test_failures_in_pieces_stop_once_a_rival_is_sure_to_win(monkeypatch):
     monkeypatch.setattr(stage, "FIRST_S", 0)
     monkeypatch.setattr(stage, "BATCH_S", 1e-4)
-    monkeypatch.setattr(Guesses, "paths_s", lambda _, __, jobs, ___: [-math.inf] * len(jobs))
+    monkeypatch.setattr(Guesses, "tried", lambda _, __, jobs, ___: [Guessed(0, 0, 0)] * len(jobs))
     campaign, pieces = campaign_with("ecmp"), []
 
     def spread(work, *arguments):

@@ -14,7 +14,6 @@ from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
-from fabricsearch.simulate.screen.worst.guesses import Guesses
 from fabricsearch.simulate.workload.costs import Floats
 
 _SCATTERED, _FORWARDING = 4, 10
@@ -57,7 +56,6 @@ class Agenda:
         self.packed = self._section("packed", placed.packed)
         self.scattered = self._section("scattered", placed.scattered)
         self.drained = self._section("drained", placed.drained)
-        self.guesses = Guesses(placed.packed, placed.campaign.cluster)
         self.weights: Counter[_Kind] = Counter()
         for placement, all_to_all, weight in self.about.values():
             self.weights[placement, all_to_all] += weight

@@ -12,6 +12,7 @@ from fabricsearch.simulate.scores import mean_step_s, over_workloads, placement_
 from fabricsearch.simulate.screen.crowding import crowdings
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.screen.tenants import Member, among_neighbours
+from fabricsearch.simulate.screen.worst.guesses import Guesses
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
 from fabricsearch.simulate.workload.job import Job, place_job
 
@@ -47,6 +48,7 @@ class Placed:
             among_neighbours(own, len(own) // len(campaign.workloads)) for own in jobs.values()
         )
         self._members = jobs["packed"]
+        self.guesses = Guesses(self.packed, campaign.cluster)
         self.crowdings = crowdings(tenants, self.loads)
         self.seconds = among_neighbours(seconds)
         """If there is only one drained draw, these are the jobs under another."""

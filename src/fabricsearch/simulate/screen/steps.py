@@ -13,6 +13,8 @@ from fabricsearch.simulate.workload.longest_path import Dag, follow
 from fabricsearch.simulate.workload.step import Moment
 
 _USUAL = int(Moment.USUAL)
+TIED = 1 - 1e-9
+"""A path that has this share of another's time differs from it only by rounding."""
 
 
 class Timetable(NamedTuple):
@@ -65,8 +67,8 @@ def worst_path_s(
     paces: Floats,
     columns: Indices,
     ends: Indices,
-) -> tuple[float, float]:
-    """The longest path of any case, and the longest kindest one.
+) -> tuple[float, float, int]:
+    """The longest path of any case, the longest kindest one, and the first case with the former.
 
     `paces` are by case and column, and each load's part of a row `ends`.
     """
@@ -78,9 +80,11 @@ def worst_path_s(
                 rows[case, start + lane] = paces[case, column, lane]
             start = ends[load]
     write_paths(job, healthy, detours, False, rows, steps_s)
-    longest_s = steps_s.max()
+    longest_s, worst = steps_s.max(), 0
+    while steps_s[worst] < longest_s * TIED:
+        worst += 1
     write_paths(job, healthy, np.zeros((1, 1)), True, rows, steps_s)
-    return longest_s, steps_s.max()
+    return longest_s, steps_s.max(), worst
 
 
 @kernel

@@ -17,12 +17,20 @@ from fabricsearch.simulate.screen.failures.rerouting import WANTED
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.traffic import placement, rank_grid
 
 GUESSES = 2
 _PLACES = np.array([0, 1, -1])
 """Of a server's leaves, these stand for its rails and its planes."""
+
+
+class Guessed(NamedTuple):
+    """What some leaves' failures do to one job, by its `worst_path_s`."""
+
+    path_s: float
+    kindest_s: float
+    leaf: int
+    """This one has that path."""
 
 
 class _Guess(NamedTuple):
@@ -46,7 +54,8 @@ class Guesses:
             stages.append((grid[:, 0, 0, 0] // cluster.gpus_per_server).tolist())
         ends = [count // 2, count - 1]
         seconds = [sorted({own[1], own[-1]} - {0}) if own[1:] else [] for own in stages]
-        self._guesses = self._guess([[0]] * len(jobs)), self._guess([s or ends for s in seconds])
+        firsts = [own[:1] for own in stages]
+        self._guesses = self._guess(firsts), self._guess([own or ends for own in seconds])
         from_the_end = (n for each in zip_longest(*(own[:0:-1] for own in stages)) for n in each)
         self._likely = [*dict.fromkeys([0, *ends, *filter(None, from_the_end)])]
 
@@ -57,11 +66,11 @@ class Guesses:
             wanted[np.ix_(np.searchsorted(servers, own), columns[columns != NONE])] = WANTED
         return _Guess(servers, wanted)
 
-    def paths_s(self, screen: Screen, jobs: Sequence[ScreenedJob], guess: int) -> Floats:
-        """For each job on a wiring, a `worst_path_s` that it reaches. No leaf may cut a GPU off.
+    def tried(self, screen: Screen, jobs: Sequence[ScreenedJob], guess: int) -> list[Guessed]:
+        """Fail one guess's leaves under each job on a wiring. No leaf may cut a GPU off.
 
-        The first guess is the first server's leaf. The second has those of each job's second and
-        last stage, or if it has no pipeline those of the middle and the last server.
+        The first guess is the leaf of each job's first server. The second has those of its second
+        and last stage, or if it has no pipeline those of the middle and the last server.
         """
         servers, wanted = self._guesses[guess]
         of_servers = _leaves(screen.fabric.compact.servers, servers)
@@ -72,7 +81,8 @@ class Guesses:
         if self._loads:
             screen.settle_all(table)
         pairs = zip(jobs, self._columns, strict=True)
-        return np.array([job.worst_path_s(table.paces, columns) for job, columns in pairs])
+        found = (job.worst_path_s(table.paces, columns) for job, columns in pairs)
+        return [Guessed(path_s, kindest_s, leaves[row]) for path_s, kindest_s, row in found]
 
     def likely_leaves(self, servers: ServerClasses) -> Indices:
         """Those that the search for the worst should try first, in order. Some may be repeated."""
