@@ -75,12 +75,13 @@ def measure(campaign: Campaign, designs: list[Design], paths: int) -> dict[str, 
 
     compile_loops()
     catalogue = Catalogue(campaign)
-    needs = [assemble(design, campaign, catalogue).bill.needs for design in designs]
+    bills = [assemble(design, campaign, catalogue).bill for design in designs]
+    needs = [bill.needs for bill in bills]
     batches = (needs[at : at + RESULTS_A_BATCH] for at in range(0, len(needs), RESULTS_A_BATCH))
     packed_bytes = sum(len(zstandard.compress(b"".join(batch))) for batch in batches)
     repricer, start = Repricer(campaign, campaign), time.process_time()
-    for each in islice(cycle(needs), 100_000):
-        repricer.price(each)
+    for each in islice(cycle(bills), 100_000):
+        repricer.price(each.needs, each.may_cost_more)
     reprice_s = time.process_time() - start
     server_gpus = campaign.cluster.gpus_per_server
     return {

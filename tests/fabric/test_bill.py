@@ -157,14 +157,17 @@ def test_pricing_again_equals_assembling_afresh_or_says_that_it_cannot_tell():
         quote[kind].pop(rng.integers(len(quote[kind])))
         limits = {**LIMITS, "max_tiers": int(rng.integers(2, 5)), "max_cost": 3e5}
         new = campaign(96, cluster=ROOM, hardware=quote, **limits)
-        outcomes.append(outcome(Repricer(old, new).price, candidate.bill.needs))
+        outcomes.append(
+            outcome(Repricer(old, new).price, candidate.bill.needs, candidate.bill.may_cost_more)
+        )
         assert outcomes[-1] in (None, outcome(assemble, candidate.design, new))
     assert 0 < outcomes.count(None) < 100 and 20 < outcomes.count("unbuildable") < 250
 
 
 def test_another_floor_plan_cannot_be_priced_from_the_summary():
     old, new = campaign(256), campaign(256, cluster={"row_pitch_m": 3})
-    assert Repricer(old, new).price(named_baseline("zcube", old).candidate.bill.needs) is None
+    bill = named_baseline("zcube", old).candidate.bill
+    assert Repricer(old, new).price(bill.needs, bill.may_cost_more) is None
 
 
 def test_limits_that_some_wiring_meets_are_never_called_infeasible():

@@ -12,10 +12,12 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.pricing.catalogue import free_ports, ports_fit
+from fabricsearch.fabric.pricing.catalogue import Catalogue, free_ports, ports_fit
+from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import ExportPlan
+from fabricsearch.simulate.ordering import order_result
 from tests.fabric.campaigns import CABLES, cable_list, campaign, order_cost, random_genome, renamed
 from validation.attack.first_principles import check_installation
 
@@ -117,15 +119,31 @@ def cost_with(candidate, question, **parts):
     return assemble(candidate.design, with_parts(question, **parts)).bill.cost
 
 
+def test_a_price_is_called_a_floor_exactly_if_its_own_parts_do_not_fit():
+    """Most switches are full and have several cables, which a count by speed cannot judge."""
+    verdicts = Counter()
+    for built, question in samples() + samples(100_000):
+        if unpacked(built.bill.needs).may_lack_cages(catalogue := Catalogue(question)):
+            order = order_result(built, question, catalogue)
+            verdicts[built.bill.may_cost_more, order.cost == built.bill.cost] += 1
+            assert built.bill.may_cost_more or order.is_as_priced
+    assert verdicts.keys() == {(False, True), (True, False)}
+
+
 def apart(question):
     return tuple(nic.model_copy(update={"cages": nic.ports}) for nic in question.hardware.nics)
+
+
+def has_figures(bill, afresh):
+    return (*bill[:4], bill.may_cost_more) == (*afresh[:4], afresh.may_cost_more)
 
 
 def test_a_quote_whose_cards_have_other_cages_is_priced_as_afresh_or_not_at_all():
     for candidate, shared in samples():
         for old, new in permutations((shared, with_parts(shared, nics=apart(shared)))):
-            bill = Repricer(old, new).price(assemble(candidate.design, old).bill.needs)
-            assert bill is None or bill[:4] == assemble(candidate.design, new).bill[:4]
+            saved = assemble(candidate.design, old).bill
+            bill = Repricer(old, new).price(saved.needs, saved.may_cost_more)
+            assert bill is None or has_figures(bill, assemble(candidate.design, new).bill)
 
 
 def test_upgrades_do_not_depend_on_the_names_of_switches():
@@ -141,7 +159,7 @@ def test_a_new_quote_is_priced_as_afresh_or_not_at_all():
     for per_cage, active_m in product((1000, 100_000), (3, 5, 7)):
         for candidate, old in samples(per_cage):
             new = quote(rng, active_m, per_cage)
-            bill = Repricer(old, new).price(candidate.bill.needs)
-            assert bill is None or bill[:4] == assemble(candidate.design, new).bill[:4]
+            bill = Repricer(old, new).price(candidate.bill.needs, candidate.bill.may_cost_more)
+            assert bill is None or has_figures(bill, assemble(candidate.design, new).bill)
             told[bill is not None] += 1
     assert min(told[True], told[False]) > 20

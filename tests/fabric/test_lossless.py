@@ -50,9 +50,13 @@ def test_a_wiring_is_refused_one_class_short(genome, classes):
         assemble(genome, short)
     assert refusal.value.limit == "lossless_classes"
     bill = assemble(genome, enough).bill
-    assert Repricer(enough, lossy).price(bill.needs) == assemble(genome, lossy).bill == bill
-    assert Repricer(enough, short).price(bill.needs) is None
-    assert Repricer(lossy, enough).price(bill.needs) is None
+    assert (
+        Repricer(enough, lossy).price(bill.needs, bill.may_cost_more)
+        == assemble(genome, lossy).bill
+        == bill
+    )
+    assert Repricer(enough, short).price(bill.needs, bill.may_cost_more) is None
+    assert Repricer(lossy, enough).price(bill.needs, bill.may_cost_more) is None
 
 
 def test_by_default_a_torus_is_refused_and_the_reader_is_told_what_the_others_need():

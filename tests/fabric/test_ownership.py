@@ -63,7 +63,7 @@ def test_a_limit_on_the_order_buys_parts_that_cost_more_to_run():
     [result] = priced(capped)
     assert (result.order_cost, result.watts) == (ORDER + 1280, 128 * 9) and result.cost > free.cost
     assert bill_of_materials(capped, replace(result, phases=()), []).order_cost == ORDER + 1280
-    assert Repricer(with_a_cool_cable(), capped).price(free.needs) is None
+    assert Repricer(with_a_cool_cable(), capped).price(free.needs, free.may_cost_more) is None
     with pytest.raises(Unbuildable, match=r"of 688,000, over limits.max_order \(687,999\)"):
         assemble(DESIGN, with_a_cool_cable(max_order=ORDER - 1))
 

@@ -95,7 +95,7 @@ def test_a_new_quote_never_refuses_or_misprices_what_cooler_parts_build():
     questions = [campaign(128, hardware=hardware, max_watts=most) for most in limits]
     for pair in combinations([(each, assemble(LEAF_SPINE, each).bill) for each in questions], 2):
         for (old, saved), (new, bill) in (pair, pair[::-1]):
-            repriced = Repricer(old, new).price(saved.needs)
+            repriced = Repricer(old, new).price(saved.needs, saved.may_cost_more)
             assert repriced is None or repriced[:2] == bill[:2]
 
 
@@ -135,7 +135,9 @@ def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them
         least = int(cost[watts <= most].min())
         question = campaign(128, hardware=hardware, max_watts=most, max_cost=least)
         check_installed(assemble(LEAF_SPINE, question), question)
-        assert Repricer(campaign(128, hardware=hardware), question).price(bill.needs) in (
+        assert Repricer(campaign(128, hardware=hardware), question).price(
+            bill.needs, bill.may_cost_more
+        ) in (
             None,
             bill,
         )
@@ -246,7 +248,10 @@ def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the
     ).bill
     question = campaign(128, hardware=hardware, max_watts=cool.watts, max_cost=cool.cost)
     assert assemble(LEAF_SPINE, question).bill._replace(may_cost_more=False) == cool
-    assert Repricer(campaign(128, hardware=hardware), question).price(cool.needs) is None
+    assert (
+        Repricer(campaign(128, hardware=hardware), question).price(cool.needs, cool.may_cost_more)
+        is None
+    )
 
 
 def test_a_mix_leaves_each_cage_one_model_of_cable():
@@ -289,7 +294,7 @@ def test_failures_are_those_of_the_cooler_cables_that_are_bought(dear, is_mixed)
     counts = {"lifelines": (9, 0), "copper_links": built.bill.copper_links}
     lost = downtime(result(1, 1, 1.0, -1, needs=built.bill.needs, **counts), question)
     assert lost.stops + lost.slowdowns == pytest.approx(optics)
-    assert Repricer(question, free).price(built.bill.needs) == hot
+    assert Repricer(question, free).price(built.bill.needs, built.bill.may_cost_more) == hot
 
 
 def test_a_further_switch_on_offer_never_raises_a_bill():

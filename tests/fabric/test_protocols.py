@@ -158,7 +158,7 @@ def is_priced_again_alike(genome, bill, old, new):
     """False if only the graph can tell."""
     afresh = bill_or_none(genome, new)
     try:
-        again = Repricer(old, new).price(bill.needs)
+        again = Repricer(old, new).price(bill.needs, bill.may_cost_more)
     except Unbuildable:
         assert afresh is None
         return False

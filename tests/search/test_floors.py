@@ -128,3 +128,21 @@ def test_only_an_order_that_can_move_the_front_has_the_whole_log_read_again(seed
         front = points_of(Orders(log[:count]).front(screens))
         assert explorer._front().tolist() == front.tolist()
     assert len(readings) < 50
+
+
+def test_the_twins_that_one_order_lets_through_are_ordered_in_one_round():
+    """Each is a little dearer than the last, and all rise by a tenth. The last five never lead."""
+    explorer, rounds = Explorer(small_campaign(search={"start_from_known": False}), 0), []
+    costs = [*range(1000, 1050), *range(1200, 1205)]
+    twins = [scored(n, cost, 1, 1, may_cost_more=True) for n, cost in enumerate(costs)]
+    for twin in twins:
+        explorer.tell(twin)
+    while True:
+        explorer.review()
+        asked = {task.key for task in iter(explorer._rechecks.take, None) if task.stage == "order"}
+        if not asked:
+            break
+        rounds.append(len(asked))
+        for twin in (twin for twin in twins if twin.key in asked):
+            explorer.tell(order_of(twin, 1.1 * twin.cost))
+    assert rounds == [1, 49]

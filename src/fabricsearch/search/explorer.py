@@ -97,6 +97,7 @@ class Explorer:
         """Whether all screens have their orders' costs, and whether at least the front has."""
         self._ordered_front: Points | None = None
         """The last whose members' orders it has asked for."""
+        self._ordered: set[str] = set()
         self._are_bounds_checked = True
         """Whether every bound has been held against a front with those costs."""
 
@@ -394,15 +395,21 @@ class Explorer:
     def _order_the_front(self) -> None:
         """Order its members until it stands still, and then open the bounds that it lets through.
 
-        A member whose price is a floor may cost more than the wirings that it beat. So the
-        textbook builds that were given up are judged again too, and so are such proposals if the
-        budget has room, now or once it is extended.
+        A member whose price is a floor may cost more than the wirings that it beat. All that it
+        lets through are ordered at once, or its near twins would each take a round. The textbook
+        builds that were given up are judged again too, and so are such proposals if the budget has
+        room, now or once it is extended.
         """
         front, ledger = self._front(), self._ledger
         if ledger.has_floors and front is not self._ordered_front:
             self._ordered_front = front
-            for key in filter(ledger.lacks_order, (each.key for each in self._trust.members())):
-                self._rechecks.request_order(key)
+            members = (each.key for each in self._trust.members())
+            if new := [
+                key for key in members if key not in self._ordered and ledger.lacks_order(key)
+            ]:
+                self._ordered.update(keys := new + ledger.exposed_floors())
+                for key in keys:
+                    self._rechecks.request_order(key)
         if not (self._are_bounds_checked or self._rechecks.ordering):
             self._are_bounds_checked = True
             for bound in ledger.unbeaten_bounds(front):

@@ -168,6 +168,22 @@ class Ledger:
         points[np.isnan(points).any(axis=1)] = math.nan
         return points
 
+    def exposed_floors(self) -> list[str]:
+        """Return the screens that lack orders, and that may be on the front once all have one.
+
+        A floor that an order has let through is likely to rise as that one did. So only those
+        that lead at their prices, and the screens whose costs are known, count as rivals.
+        """
+        rows, points = self.rows(), self.payable()
+        is_screen = ~rows["is_bound"] & (rows["source"] != SOURCES.index("user"))
+        places = np.flatnonzero(is_screen & ~np.isnan(rows["point"][:, 0]))
+        leads, is_floor = non_dominated(rows["point"][places]), rows["may_cost_more"].copy()
+        is_floor[[self.screens[key] for key in self.orders.keys() & self.screens.keys()]] = False
+        rivals = points[places[leads | ~is_floor[places]]]
+        rivals, floors = rivals[~np.isnan(rivals[:, 0])], places[is_floor[places]]
+        is_open = ~_dominated(points[floors], rivals[non_dominated(rivals)])
+        return [self.keys[place] for place in floors[is_open].tolist()]
+
     def unbeaten_bounds(self, front: Points) -> list[Result]:
         """Those that have no screens, and that this front does not dominate, at their own costs."""
         points = self.payable()

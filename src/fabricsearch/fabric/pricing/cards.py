@@ -32,6 +32,15 @@ class Bought(NamedTuple):
     """The total length of each model of cable."""
 
 
+class Cabled(NamedTuple):
+    """So many `links` of each `trunk` take the cable `parts[cable]`."""
+
+    trunk: Int32s
+    parts: list[Part]
+    cable: Int32s
+    links: Int32s
+
+
 class _Choices(NamedTuple):
     """Sets of cards, the cheapest first. Set s has the cages from `first_cage[s]` up to the next.
 
@@ -62,26 +71,33 @@ def hosts_choose_alone(catalogue: Catalogue) -> bool:
     return not (catalogue.modules or catalogue.splitters or any(each.least for each in discounts))
 
 
-def cheapest_hosts(wanted: Wanted, catalogue: Catalogue) -> list[Bought]:
-    """By phase. Ties go to fewer watts. Raises OverflowError if one GPU could cost billions."""
+def cheapest_hosts(wanted: Wanted, catalogue: Catalogue) -> tuple[list[Bought], list[Cabled]]:
+    """Return what each phase buys, and the cables of all links. Ties go to fewer watts.
+
+    Raises OverflowError if one GPU could cost billions.
+    """
     ports, timing = host_ports(wanted, catalogue), wanted.timed()
-    steps, phase = wanted.plan.steps.take(ports.trunk), timing.of_rack.take(ports.rack)
+    phase = timing.of_rack.take(ports.rack)
     found = [Bought(Counter(), Counter(), Counter()) for _ in timing.worth]
+    cabled = []
     for kind, own in enumerate(wanted.gpus.ports):
         sets, parts, choices, cables = _offer(catalogue, own)
         for index, bought in enumerate(found if own else ()):
             rows = np.flatnonzero((ports.kind == kind) & (phase == index))
-            table = steps.take(rows, axis=0)[:, : len(choices.first_cable)].ravel()
-            like, example, _ = kinds_of_rows(table, len(choices.first_cable))
-            gpus = np.bincount(like, ports.copies.take(rows)).astype(np.int64)
-            chosen, links, lengths = _choose(table, example, gpus, choices, cables)
+            width, copies = len(choices.first_cable), ports.copies.take(rows)
+            trunk = ports.trunk.take(rows, axis=0)[:, :width].ravel()
+            like, example, _ = kinds_of_rows(table := wanted.plan.steps.take(trunk), width)
+            gpus = np.bincount(like, copies).astype(np.int64)
+            chosen, cable, links, lengths = _choose(table, example, gpus, choices, cables)
+            cable = cable.reshape(-1, width).take(like, axis=0).ravel()
+            cabled.append(Cabled(trunk, parts, cable, copies.repeat(width)))
             numbers = np.bincount(chosen, gpus, len(sets)).astype(np.int64)
             for cards, number in zip(sets, numbers.tolist(), strict=True):
                 for card in cards:
                     bought.cards[card] += number
             bought.cables.update(dict(zip(parts, links.tolist(), strict=True)))
             bought.steps.update(dict(zip(parts, lengths.tolist(), strict=True)))
-    return found
+    return found, cabled
 
 
 def cheapest_cards(
@@ -140,12 +156,13 @@ def _with_terms(kind: Kind, part: Part, catalogue: Catalogue) -> Part:
 @loop
 def _choose(
     table: Int32s, example: Int32s, gpus: Int64s, choices: _Choices, cables: _Cables
-) -> tuple[Int32s, Int32s, Hashes]:
-    """The set of cards that each row takes, and each cable's links and their total length.
+) -> tuple[Int32s, Int32s, Int32s, Hashes]:
+    """Return each row's set of cards and its ports' cables, and each cable's links and length.
 
     Row `example[k]` of the table has the lengths of the links of `gpus[k]` GPUs.
     """
     width, chosen = len(choices.first_cable), zeros(len(example))
+    taken = zeros(len(example) * width)
     links, lengths = zeros(len(cables.cost)), zero_hashes(len(cables.cost))
     for like in range(len(example)):
         steps, floor = table[example[like] * width : (example[like] + 1) * width], 0
@@ -166,9 +183,10 @@ def _choose(
         for cage in range(choices.first_cage[best], choices.first_cage[best + 1]):
             cable = _cheapest(steps, choices.start[cage], choices.end[cage], choices, cables)[0]
             for port in range(choices.start[cage], choices.end[cage]):
+                taken[like * width + port] = cable
                 links[cable] += gpus[like]
                 lengths[cable] += wrap(gpus[like] * steps[port])
-    return chosen, links, lengths
+    return chosen, taken, links, lengths
 
 
 @inner

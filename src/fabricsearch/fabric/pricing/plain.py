@@ -12,11 +12,12 @@ import numpy as np
 
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.bill import amounts_of, usual_parts
-from fabricsearch.fabric.pricing.cards import Bought, cheapest_hosts
+from fabricsearch.fabric.pricing.cards import Bought, Cabled, cheapest_hosts
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.hosts import shared_cages
 from fabricsearch.fabric.pricing.needs import Needs
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
+from fabricsearch.fabric.pricing.seating import lacks_cages
 from fabricsearch.fabric.pricing.upgrades import Upgrades, hosts_always_fit
 from fabricsearch.fabric.pricing.wanted import Wanted, sums
 
@@ -46,20 +47,27 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
         ]
     models = [*map(catalogue.switch_for, switches.ports)]
     filling = partial(_filling, wanted, catalogue, models, cheapest, cables)
-    hosts, lacks_cages = [Bought(Counter(), Counter(), Counter())] * len(by_phase), True
+    hosts, cabled = [Bought(Counter(), Counter(), Counter())] * len(by_phase), list[Cabled]()
     if is_evident(needs, catalogue):
-        lacks_cages = needs.may_lack_cages(catalogue)
+        may_cost_more = needs.may_lack_cages(catalogue)
     else:
-        hosts, between = cheapest_hosts(wanted, catalogue), slice(wanted.first_between, None)
+        (hosts, cabled), may_cost_more = cheapest_hosts(wanted, catalogue), True
+        between = slice(wanted.first_between, None)
         columns, laid_in = (trunks.speed[between], steps[between]), wanted.timed().of_trunk[between]
         for phase, own in enumerate(by_phase):
             links = trunks.links[between] * (laid_in == phase)
             by_phase[phase] = own._replace(gpus=(), bands=bands_of(*columns, links, catalogue)[0])
         cables = [catalogue.cable_for(b.gbps, b.longest) for own in by_phase for b in own.bands]
         cables += [cable for own in hosts for cable in +own.cables]
+    if may_cost_more and not timing:
+        if upgrades.may_be_any and not cabled:
+            cabled = cheapest_hosts(wanted, catalogue)[1]
+        may_cost_more = lacks_cages(wanted, catalogue, cheapest, cabled)
     instalments = [*map(partial(_instalment, catalogue), by_phase, hosts)]
     parts: set[PartKey] = {("cable", cable.name) for cable in cables}
-    return Price(catalogue, needs, instalments, parts, models, switches.kind, filling, lacks_cages)
+    return Price(
+        catalogue, needs, instalments, parts, models, switches.kind, filling, may_cost_more
+    )
 
 
 def coolest_price(wanted: Wanted, cheapest: Price) -> Price:
@@ -136,6 +144,15 @@ def upgrades_hold(needs: Needs, olds: list[Catalogue], new: Catalogue) -> bool:
     ):
         return True
     return all(_layout(needs, old) == _layout(needs, new) for old in olds)
+
+
+def is_seated_alike(needs: Needs, old: Catalogue, new: Catalogue) -> bool:
+    """Return whether the cheapest parts of both quotes fill the same cages with the same links."""
+    olds, news = (
+        [each.cages[each.switch_for(ports).name] for ports, _ in needs.switches]
+        for each in (old, new)
+    )
+    return olds == news and _layout(needs, old) == _layout(needs, new) and is_evident(needs, old)
 
 
 def _layout(needs: Needs, catalogue: Catalogue) -> object:

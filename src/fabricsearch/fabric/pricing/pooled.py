@@ -100,7 +100,7 @@ def _with_settled_hosts(wanted: Wanted, catalogue: Catalogue) -> Price | None:
             catalogue.cable_for(band.gbps, band.longest)
     except Unbuildable:
         return None
-    fitting, bought = fitting_models(wanted, catalogue), cheapest_hosts(wanted, catalogue)
+    fitting, bought = fitting_models(wanted, catalogue), cheapest_hosts(wanted, catalogue)[0]
     demand = demand_of(wanted, catalogue, fitting, "pooled", bought)
     statement = Statement(demand, catalogue, is_whole=False)
     statement.ledger.close(Budget(), wanted.compact.switch_count)

@@ -12,8 +12,8 @@ from fabricsearch.fabric.pricing.bill import (
     price,
 )
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.pricing.needs import unpacked
-from fabricsearch.fabric.pricing.plain import is_evident, upgrades_hold
+from fabricsearch.fabric.pricing.needs import Needs, unpacked
+from fabricsearch.fabric.pricing.plain import is_evident, is_seated_alike, upgrades_hold
 
 
 class Repricer:
@@ -30,12 +30,12 @@ class Repricer:
         self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
         self._needs_tell &= not self._catalogue.has_own_rates
-        self._limits = new.limits
+        self._old_limits, self._limits = old.limits, new.limits
 
-    def price(self, needs: bytes) -> Bill | None:
+    def price(self, needs: bytes, may_cost_more: bool) -> Bill | None:
         """The totals that `assemble` would give, or None if only the graph can tell.
 
-        Raises Unbuildable where `assemble` would.
+        Both arguments are the old bill's. Raises Unbuildable where `assemble` would.
         """
         if not (self._needs_tell and (summary := unpacked(needs))):
             return None
@@ -48,8 +48,20 @@ class Repricer:
                 return None
             if not is_evident(summary, new):
                 return None
+            if bill.may_cost_more:  # The summary lacks each switch's own cables.
+                if not all(self._is_alike(summary, old, new) for old in olds):
+                    return None
+                bill = bill._replace(may_cost_more=may_cost_more)
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)
         if needs_other_parts(bills, self._limits):
             return None
         return cheapest_bill(bills, self._limits)
+
+    def _is_alike(self, summary: Needs, old: Catalogue, new: Catalogue) -> bool:
+        """Return whether the old price counted the same cages as the new one would."""
+        limits = self._old_limits
+        is_capped = limits.max_watts or limits.max_order
+        if is_capped and (not (bill := price(summary, old)) or needs_other_parts([bill], limits)):
+            return False
+        return is_seated_alike(summary, old, new)

@@ -39,10 +39,15 @@ class Upgrades:
             self._ports = ports._replace(trunk=ports.trunk.ravel())
             self._cage_end = _cage_ends(catalogue, tuple(wanted.gpus.ports), ports.trunk.shape[1])
 
+    @property
+    def may_be_any(self) -> bool:
+        """Whether some GPU has two links of one speed whose cheapest cables differ."""
+        return self._ports is not _NO_PORTS
+
     def bands(self, phase: int | None = None) -> tuple[Band, ...]:
         """The cables that one phase lays, or else all. The upgraded ones are last, by `reach`."""
         plan, (bands, of_trunk) = self._wanted.plan, self._cheapest
-        if phase is None and self._ports is _NO_PORTS:
+        if phase is None and not self.may_be_any:
             return bands
         links = plan.trunks.links
         if phase is not None:

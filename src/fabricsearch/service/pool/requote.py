@@ -111,7 +111,7 @@ class Requote:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
         check_oversubscription(result.oversubscription, self._new.limits)
         check_any_to_any(result.networks or 1, self._new.limits)
-        bill = self._repricer.price(result.needs)
+        bill = self._repricer.price(result.needs, result.may_cost_more)
         if bill and self._same_textbook:
             known_as = result.known_as
         elif bill and isinstance(design, Genome):
