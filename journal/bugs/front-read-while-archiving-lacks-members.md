@@ -10,7 +10,7 @@ Wrong guess: The three failures lay within six seconds of each other, which sugg
 
 Fix: The view refreshes, and so takes the archive's tally. That answers if it has the same results and orders. Otherwise the newest front is read again, and a past one is refused as archived.
 
-Test: `tests/service/core/test_picks_while_archiving.py` archives under a view that has read the log, and fails without the fix. The contenders and the second reading of a grown front have no test of their own.
+Test: `tests/service/core/test_picks_while_archiving.py` archives under a view that has read the log, and fails without the fix. So do its tests of the contenders and of the second reading of a grown front.
 
 Cost: One more refresh when a front is first worked out from an archive.
 

@@ -187,3 +187,16 @@ def test_the_client_sends_the_sizes_and_no_server_opens_the_file(written, tmp_pa
         (tmp_path / "config.json").unlink()
         with pytest.raises(InputError, match=r"config\.json: cannot be read"):
             service.client.submit(path)
+
+
+@pytest.mark.parametrize("layers", [8, 120])
+@pytest.mark.parametrize(
+    ("model", "dense"),
+    [({"config": QWEN}, 0), ({"config": DEEPSEEK}, 3), ({"preset": "deepseek-v3"}, 3)],
+    ids=range(3),
+)
+def test_another_number_of_layers_has_as_many_dense_ones(model, dense, layers):
+    file = naming(None, layers=layers)
+    file["workloads"][0]["model"] |= model
+    [job] = parse_campaign(json.dumps(file).encode()).workloads
+    assert job.model.moe_layers == layers - dense

@@ -13,7 +13,6 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.stated import with_fitted
 from fabricsearch.service.server.calibrating import parse_new_future
 from tests.campaign.test_variants import FILE, JOB, edited, read
-from tests.open_bugs import open_bug
 
 ROOT = Path(__file__).parents[2]
 OTHER = {"name": "other", "model": "llama3-70b", "parallel": {"tp": 8}, "global_batch": 72}
@@ -107,11 +106,9 @@ def test_a_future_is_named_by_its_file_unless_it_has_a_name_of_its_own():
         ({"gpu": "gb200", "servers_per_rack": 2, "switch_space_u": 8}, "gb300"),
         ({"gpu": "gb200", "gpus_per_server": 36}, "gb300"),
         ({"gpu": "h100", "gpus_per_server": 4}, "b200"),
-        pytest.param(
-            {"gpu": "gb200", "gpus_per_server": 72},
-            "b200",
-            marks=open_bug("future-forgets-a-value-equal-to-the-preset", InputError),
-        ),
+        ({"gpu": "gb200", "gpus_per_server": 72}, "b200"),
+        ({"gpu": "gb200", "gpus_per_server": 36, "switch_space_u": 0}, "b200"),
+        ({"gpu": "h100", "gpus_per_server": 8}, "gb200"),
     ],
     ids=str,
 )
@@ -128,3 +125,14 @@ def test_a_preset_that_is_named_again_keeps_what_was_stated_beside_it():
     change = {"workloads": [{"name": "other", "model": {"preset": "llama3-70b", "layers": 40}}]}
     ours = future(change, read(with_model(seq_len=2048)))
     assert ours.workloads == read(with_model(seq_len=2048, layers=40)).workloads
+
+
+@pytest.mark.parametrize("stated", [{}, {"moe_layers": 58}])
+def test_experts_follow_a_preset_s_layers_or_the_future_says_that_they_do_not(stated):
+    def with_model(**fields):
+        model = {"preset": "deepseek-v3"} | stated | fields
+        return read(FILE | {"workloads": [OTHER | {"model": model}]})
+
+    ours = future({"workloads": [{"name": "other", "model": {"layers": 90}}]}, with_model())
+    assert ours.workloads == with_model(layers=90).workloads
+    assert any("at 58 of 90" in note for note in ours.calibration) == bool(stated)

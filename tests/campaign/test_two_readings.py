@@ -73,3 +73,17 @@ def test_traffic_has_two_readings_in_a_list_or_alone(form):
     entry = form.format("{from: 0-31, to: 32-63, bytes: 500.000}")
     with pytest.raises(InputError, match=r"bytes: '500.000' has two readings"):
         parse_campaign(edited(("workloads:", f"workloads:\n  - {{name: t, traffic: {entry}}}")))
+
+
+@pytest.mark.parametrize(
+    ("starts", "read"),
+    [("[8,192]", None), ("[8.000]", None), ("[8, 192]", (8, 192)), ("[64,128]", (64, 128))],
+)
+def test_thousands_in_a_list_of_sites_are_refused(starts, read):
+    sizes = ("global_batch: 64", "global_batch: 16384"), ("gpus: 64", "gpus: 16384")
+    text = edited(*sizes, ("gpus: 16384", f"gpus: 16384\n  site_starts: {starts}"))
+    if read:
+        assert parse_campaign(text).cluster.site_starts == read
+    else:
+        with pytest.raises(InputError, match=r"site_starts.* has two readings"):
+            parse_campaign(text)

@@ -111,6 +111,8 @@ def test_a_verdict_says_that_a_proposal_cannot_be_bought_and_favours_no_such_wir
     (file := tmp_path / "design.json").write_bytes(msgspec.json.encode(refused[0].design))
     said = " ".join(command("score", campaign.id, file, "--stage", "fine").out.split())
     assert "It cannot be bought" in said and "Nothing found so far beats it" not in said
+    for verb in "score", "evaluate":
+        assert command(verb, campaign.id, file, "--json").json["no_order"] == refused[0].reason
     contest = campaign.overview().contest()
     assert not {point.key for point in contest.front} & {each.key for each in refused}
 

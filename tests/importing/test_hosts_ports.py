@@ -5,7 +5,7 @@ import pytest
 from fabricsearch.importing.mapping import as_yaml
 from tests.fabric.campaigns import campaign
 from tests.importing.hall import DOWN, PORTS, ROWS, STORAGE, UP, leaf
-from tests.importing.readings import built, confirmed, design_of, draft, refusal_of, sheet
+from tests.importing.readings import built, confirmed, design_of, draft, refusal_of, renamed, sheet
 from tests.importing.test_formats import MEANT, ibnetdiscover
 
 DUAL = {"nics": [{"name": "dual", "ports": 2, "gbps": 400, "price": 2000}]}
@@ -90,3 +90,11 @@ def test_nothing_is_proposed_where_the_ports_do_not_decide(ports):
     data = sheet(down + UP)
     assert [each.answer for each in draft(data).questions if each.key == "nics"] == [[]]
     assert "nics" in refusal_of(data, confirmed(data))
+
+
+@pytest.mark.parametrize("name", ["cn{:02x}", "CN{:03X}-ib"])
+@pytest.mark.parametrize("first", [0, 5, 150])
+def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first):
+    hosts = [name.format(first + n) for n in range(12)]
+    data = sheet(renamed(lambda n: hosts[n - 1]))
+    assert built(design_of(data, confirmed(data))) == MEANT

@@ -124,6 +124,8 @@ def exported_cables(found, campaign):
         *[("swp{}s0", 9, True), ("swp{}s0", 10, False), ("swp{}", 10, False)],
         *[("{}", 25, True), ("{}", 26, False), ("Ethernet1/{}", 26, False)],
         *[("Ethernet{}/1", 26, False), ("Ethernet{}", 400, True)],
+        *[("Ethernet101/1/{}", 25, True), ("Ethernet101/1/{}", 26, False)],
+        *[("et-0/0/{}", 24, True), ("et-0/0/{}", 25, False)],
     ],
 )
 def test_no_cable_is_exported_in_a_port_that_the_ordered_switch_lacks(name, first, is_kept):
@@ -169,7 +171,8 @@ def test_netbox_has_infiniband_ports_for_the_switches_that_are_scored_as_that(pr
 @pytest.mark.parametrize("port", [16, 17])
 def test_a_fast_link_s_port_is_held_against_the_ports_of_its_own_speed(name, port):
     found = [[f"n{g // 8}", f"gpu{g % 8}", f"lf{g % 8}", f"down{g}x", 200] for g in range(64)]
-    found += [[f"lf{n}", name.format(port), "spine", n + 1, 400] for n in range(8)]
+    number = port - name.startswith("et-")  # Junos counts from 0.
+    found += [[f"lf{n}", name.format(number), "spine", n + 1, 400] for n in range(8)]
     _, notes = exported_cables(found, with_links(cables=CABLES))
     assert ("does not have" in notes) == (port > 16)
 

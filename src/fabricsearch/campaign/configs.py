@@ -11,6 +11,7 @@ from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.fields import Count, Section
 from fabricsearch.campaign.hub_config import HubConfig, keys_that_count
 from fabricsearch.campaign.inputs import read_input
+from fabricsearch.campaign.workload import stated_layers
 
 _SHOWN = 60
 
@@ -43,7 +44,7 @@ def expand_configs(
     for path, model in models_with_configs(values).items():
         try:
             config = _read(_contents(model.pop("config"), folder), model.pop("ignore_keys", None))
-            sizes = config.sizes(_seq_len(model))
+            sizes = config.sizes(_seq_len(model), stated_layers(model))
             if chunks is not None and config.attention_chunk_size and not model.get("window"):
                 chunks[path[:2]] = config.attention_chunk_size
             model |= {name: size for name, size in sizes.items() if model.get(name) is None}

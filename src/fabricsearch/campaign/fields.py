@@ -1,6 +1,7 @@
 """The kinds of value in a campaign file, and how people may spell them."""
 
 import re
+from collections.abc import Mapping
 from enum import Enum, auto
 from typing import Annotated, Any, ClassVar, Literal, Self
 
@@ -75,8 +76,14 @@ class Section(BaseModel):
             elif field.annotation not in (str, Name | None) and isinstance(value, str):
                 values[name] = float(value) if _EXPONENT.fullmatch(value) else value
         if cls.preset_field in values:
-            return {**cls.presets.get(str(_lower_case(values[cls.preset_field])), {}), **values}
+            preset = cls.presets.get(str(_lower_case(values[cls.preset_field])), {})
+            return {**cls.filled_in(preset, values), **values}
         return values
+
+    @classmethod
+    def filled_in(cls, preset: Mapping[str, Any], stated: dict[str, Any]) -> Mapping[str, Any]:
+        """Return what a preset supplies beside the stated fields."""
+        return preset
 
 
 class Effect(Enum):

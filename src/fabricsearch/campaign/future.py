@@ -158,10 +158,13 @@ def _in_proportion(tflops: float, old: Cluster, new: Cluster) -> float:
 def _with_notes(today: Campaign, future: Campaign) -> Campaign:
     """They tell what its file may not show: which jobs are gone, and at what rates the rest run."""
     fitted, followed = fitted_fields(today), dict[str, list[str]]()
-    scaled, kept, lost = list[str](), list[str](), list[str]()
+    scaled, kept, lost, sparse = list[str](), list[str](), list[str](), list[str]()
     for old, new in _same_jobs(today, future):
         own = fitted.get(old.name, [])
         followed[old.name] = [n for n in own if getattr(old, n, 0) == getattr(new, n, 0)]
+        was, model = old.model, new.model
+        if was.layers != model.layers and was.moe_layers == model.moe_layers > 0:
+            sparse.append(f"{old.name}, at {model.moe_layers} of {model.layers}")
         for name in _RATES:
             before, now = getattr(old, name), getattr(new, name)
             if before and name in own and not now:
@@ -179,6 +182,7 @@ def _with_notes(today: Campaign, future: Campaign) -> Campaign:
         "Its workloads replace today's, so they lack the fitted": lost,
         "Each fitted rate follows the GPU's in proportion:": scaled,
         "A rate that a job states does not follow the GPU's:": kept,
+        "A stated moe_layers, or a config's, does not follow the layers:": sparse,
     }
     said = tuple(f"{opening} {'; '.join(own)}." for opening, own in notes.items() if own)
     return with_fitted(future.varied(calibration=said), followed)

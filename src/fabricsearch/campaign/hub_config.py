@@ -106,8 +106,11 @@ class HubConfig(BaseModel):
     mlp_only_layers: list[int] = []
     moe_layers: list[int] | None = None
 
-    def sizes(self, seq_len: int) -> dict[str, object]:
-        """The model's sizes, under the names of a campaign's fields."""
+    def sizes(self, seq_len: int, layers: int | None = None) -> dict[str, object]:
+        """The model's sizes, under the names of a campaign's fields.
+
+        With another number of `layers`, its rule for which have experts goes on or is cut short.
+        """
         return {
             "layers": self.num_hidden_layers,
             "hidden": self.hidden_size,
@@ -117,7 +120,7 @@ class HubConfig(BaseModel):
             "tied_embeddings": self.tie_word_embeddings,
             **self._attention(),
             **self._windows(seq_len),
-            **self._experts(),
+            **self._experts(layers or self.num_hidden_layers),
         }
 
     def _attention(self) -> dict[str, object]:
@@ -149,7 +152,7 @@ class HubConfig(BaseModel):
             count = sum(kind != "full_attention" for kind in self.layer_types)
         return {"window": window, "window_share": min(1, count / layers)} if window * count else {}
 
-    def _experts(self) -> dict[str, object]:
+    def _experts(self, layers: int) -> dict[str, object]:
         experts = self.n_routed_experts or self.num_experts or self.num_local_experts
         top_k = self.num_experts_per_tok or self.experts_per_token
         if not experts:
@@ -164,12 +167,12 @@ class HubConfig(BaseModel):
             "shared_experts": 1 if self.model_type == "llama4_text" else shared,
             "expert_groups": groups,
             "top_groups": min(groups, self.topk_group or groups),
-            "moe_layers": sum(map(self._has_experts, range(self.num_hidden_layers))),
+            "moe_layers": sum(map(self._has_experts, range(layers))),
         }
 
     def _has_experts(self, layer: int) -> bool:
         if self.moe_layers is not None:
-            return layer in self.moe_layers
+            return layer % self.num_hidden_layers in self.moe_layers
         return (
             layer >= self.first_k_dense_replace
             and layer % self.moe_layer_freq == 0

@@ -90,7 +90,7 @@ def campaign_in(
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
     if not (campaign.derived or is_stored(document.values)):
-        campaign = with_defaults_noted(campaign)
+        campaign = with_defaults_noted(campaign, document.values)
     campaign = with_automatic(campaign, automatic)
     named = {campaign.workloads[int(path[1])].name: size for path, size in chunks.items()}
     campaign = with_chunks(campaign, named)

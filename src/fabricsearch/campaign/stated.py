@@ -24,9 +24,9 @@ _NO_QUESTION = {"search", "derived"}
 _FOLLOW_OTHER_SECTIONS = "routing", "cages", "timeout_s"
 
 
-def with_defaults_noted(campaign: Campaign) -> Campaign:
-    """For one that was just read from its user's file, and so still knows what that stated."""
-    left_out = ((path, [*_unstated(section)]) for path, section in _sections(campaign))
+def with_defaults_noted(campaign: Campaign, file: object) -> Campaign:
+    """Note what the file left out. The campaign was just read from those values."""
+    left_out = ((path, [*_unstated(own, file, path)]) for path, own in _sections(campaign))
     defaults = tuple(_entry(_dotted(path), names) for path, names in left_out if names)
     return campaign.with_derived(derived=Derived(defaults=defaults))
 
@@ -109,12 +109,18 @@ def _sections(section: Section, path: FieldPath = ()) -> Iterator[tuple[FieldPat
             yield from _sections(item, (*own, index)) if isinstance(item, Section) else ()
 
 
-def _unstated(section: Section) -> Iterator[str]:
-    """A preset's fields are among them. The fixed defaults of parts are too many to be listed."""
+def _unstated(section: Section, file: object, path: FieldPath) -> Iterator[str]:
+    """Those that a preset filled in are among them.
+
+    The fixed defaults of parts are too many to be listed.
+    """
     preset = section.presets.get(getattr(section, section.preset_field or "", None) or "", {})
     for name, field in type(section).model_fields.items():
         value = getattr(section, name)
-        is_stated = name in section.model_fields_set and value != preset.get(name)
+        is_stated = name in section.model_fields_set
+        if name in preset:
+            typed = _holder(file, (*path, name))  # A model may be its preset's name alone.
+            is_stated = isinstance(typed, dict) and typed.get(name) is not None
         is_fixed = isinstance(section, Product) and value == field.default
         if not (is_stated or is_fixed or isinstance(value, Section) or value in (None, ())):
             yield field.alias or name

@@ -1,10 +1,10 @@
 """A training job: its model, its parallelism and what is assumed of its software."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Any, Literal, NamedTuple, Self
 
-from pydantic import BeforeValidator, ConfigDict, Field, PrivateAttr
+from pydantic import BeforeValidator, ConfigDict, Field, PrivateAttr, ValidationError
 
 from fabricsearch.campaign.fields import (
     AnyCase,
@@ -41,6 +41,21 @@ def _preset_or_sizes(schema: dict[str, Any]) -> None:
     }
 
 
+Layers = Annotated[int, Field(ge=1, le=1024)]
+
+
+class _Depth(Section):
+    layers: Layers
+
+
+def stated_layers(model: dict[str, Any]) -> int | None:
+    """Read a model's `layers` before the rest of it. A mistake is refused with the model."""
+    try:
+        return _Depth.model_validate({"layers": model.get("layers")}).layers
+    except ValidationError:
+        return None
+
+
 class Model(Section):
     """A transformer, dense or a mixture of experts."""
 
@@ -49,7 +64,7 @@ class Model(Section):
 
     preset: Annotated[Annotated[ModelName, AnyCase] | None, Effect.NONE] = None
     """A published model, which supplies the fields that are not stated."""
-    layers: Annotated[int, Field(ge=1, le=1024)]
+    layers: Layers
     """Need not divide by pp."""
     hidden: Count
     """Width of the residual stream."""
@@ -93,6 +108,13 @@ class Model(Section):
     """Width to which tokens are narrowed before they go to the experts. Default: hidden."""
     moe_layers: Annotated[int, Field(ge=0, le=1024)] = derived()
     """Layers that have experts, evenly spread. Default: all of them, if there are experts."""
+
+    @classmethod
+    def filled_in(cls, preset: Mapping[str, Any], stated: dict[str, Any]) -> Mapping[str, Any]:
+        """With another number of layers, a preset's first layers are still the only dense ones."""
+        if "moe_layers" not in preset or not (layers := stated_layers(stated)):
+            return preset
+        return {**preset, "moe_layers": max(0, layers - preset["layers"] + preset["moe_layers"])}
 
 
 class Parallel(Section):

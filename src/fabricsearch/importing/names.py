@@ -9,6 +9,7 @@ T = TypeVar("T")
 
 _NUMBER = re.compile(r"([0-9]{1,18})")
 _COUNTER = re.compile(r"[0-9]+|(?<![^\W\d_])[a-z](?![^\W\d_])")
+_HEX = re.compile(r"[0-9a-f]+", re.I)
 _DOMAIN = re.compile(r"(\.[a-z0-9-]+)*\.[a-z]{2,}\.?$")
 
 
@@ -38,6 +39,14 @@ def split(name: str) -> list[str]:
 def natural(name: str) -> list[int | str]:
     """The key by which `n2` comes before `n10`."""
     return [int(part) if at % 2 else part for at, part in enumerate(split(name))]
+
+
+def in_order(names: list[str]) -> list[str]:
+    """Sort names by their numbers, which may be hexadecimal, as in `cn09`, `cn0a` and `cn10`."""
+    counters = ("".join(each) for each in zip(*names, strict=False) if len(set(each)) > 1)
+    if len(set(map(len, names))) == 1 and all(map(_HEX.fullmatch, counters)):
+        return sorted(names, key=str.lower)
+    return sorted(names, key=natural)
 
 
 def varying(names: list[str]) -> list[int] | None:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import NOTHING
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.importing.names import groups, natural, shape, split, varying
+from fabricsearch.importing.names import groups, in_order, natural, shape, split, varying
 from fabricsearch.importing.reading import Reading
 from fabricsearch.importing.tables import Cable
 
@@ -115,7 +115,7 @@ def likely_order(hosts: list[str], plugs: Plugs, in_server: int) -> tuple[list[s
 
     `hosts` are in the file's order, and `in_server` of them share a scale-up domain.
     """
-    named = sorted(hosts, key=natural)
+    named = in_order(hosts)
     links = {host: frozenset(plugs[host].items()) for host in hosts}
     kinds, pods = len(set(links.values())), _pods(hosts, plugs)
 

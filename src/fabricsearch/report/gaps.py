@@ -26,10 +26,17 @@ def floor_notes(members: Iterable[Result]) -> list[str]:
     ] * any(member.may_cost_more for member in members)
 
 
+def no_order(order: Result | None) -> dict[str, str]:
+    """Return what JSON says beside a wiring's scores if its order has failed."""
+    if order and order.stage == "order" and order.outcome == "failed":
+        return {"no_order": order.reason or ""}
+    return {}
+
+
 def cost_notes(result: Result, order: Result | None = None) -> list[str]:
     """Why one wiring cannot be bought at the cost that it is shown with, if it cannot."""
-    if order and order.stage == "order" and order.outcome == "failed":
-        return [f"It cannot be bought, since it has no order: {(order.reason or '').rstrip('.')}."]
+    if refusal := no_order(order):
+        return [f"It cannot be bought, since it has no order: {refusal['no_order'].rstrip('.')}."]
     return ["Its cost is a floor until it is ordered."] * result.may_cost_more
 
 

@@ -83,6 +83,7 @@ def unpriced_html(overview: Overview, results: Sequence[Result]) -> str:
         for point in wirings
     ]
     cluster = campaign.cluster
+    name = name_for_vendors(campaign)  # Release 0.8.0 put a future's label after a colon.
     summary = Section(
         "Wirings to quote",
         [f"{text.count(cluster.gpus, 'GPU')} in servers of {cluster.gpus_per_server}."],
@@ -90,7 +91,7 @@ def unpriced_html(overview: Overview, results: Sequence[Result]) -> str:
     )
     return pages.render(
         "unpriced.html",
-        name=name_for_vendors(campaign),
+        name=name.partition(": ")[0] if overview.status.is_a_future else name,
         sections=[summary],
         dossiers=[sketch(*as_saved(campaign, each), prices=False, saved=each) for each in ordered],
         styles=[path.read_text(encoding="utf-8") for path in pages.ASSETS if path.suffix == ".css"],

@@ -257,3 +257,15 @@ async def test_revoking_stops_a_request_from_before_a_first_token_had_its_key(st
     assert await store.commit(saving := Transaction([guard], [(b"k", b"v")]))
     assert await first.revoke(digest[:16])
     assert await store.commit(saving) is None
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+async def test_a_revocation_that_is_cut_short_leaves_no_viewer_of_that_moment(store, is_first):
+    team = Grant("team", "red")
+    own = Tokens(store, {(digest := tokens.token_hash("t")): team})
+    maker = digest[:16] if is_first else (await own.create(team)).id
+    viewer = await own.create(Grant("viewer", "red"), ends_with=maker)
+    assert await own.grant(viewer.secret) and viewer.id in {each.id for each in await own.all()}
+    await own._revoke(maker)  # The sweeps before and after it missed the viewer.
+    assert not await own.grant(viewer.secret)
+    assert viewer.id not in {each.id for each in await own.all()}

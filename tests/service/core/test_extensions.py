@@ -93,3 +93,28 @@ def test_extending_a_running_campaign_tries_again_what_was_left_out(step):
         assert (await world.finished(campaign, 2000)).search.left_out == []
 
     run()
+
+
+@simulated(workers=1, evaluators=2, screen_s=0.2)
+async def test_an_extension_that_gets_no_more_time_says_what_would(world):
+    timed = campaign_named("timed", 10**5).varied(search={"max_minutes": 0.2})
+    api, campaign = api_of(world), await world.submit(timed)
+    while (await world.status(campaign)).limit_share < 1:
+        await asyncio.sleep(0.01)
+    await api.extend(None, campaign, (await api.cancel(None, campaign)).spent)
+    spent = (await world.finished(campaign)).spent
+    await api.extend_by(None, campaign, 500)
+    status = await world.finished(campaign)
+    assert status.spent == spent and "only with a budget over 100,000" in status.message
+
+
+@simulated(workers=1, evaluators=2, screen_s=0.2)
+async def test_a_campaign_that_no_worker_serves_has_no_time_left(world):
+    campaign = await world.submit(campaign_named("stalled", 1000))
+    while not (await world.status(campaign)).left_s:
+        await asyncio.sleep(0.2)
+    for worker in world.workers:
+        worker.kill()
+    while "waiting for a worker" not in ((status := await world.status(campaign)).message or ""):
+        await asyncio.sleep(0.2)
+    assert status.left_s is None

@@ -181,6 +181,8 @@ def test_an_extension_is_not_settled_before_its_own_end(quick_to_settle):
         cancelled = await api_of(world).cancel("team", campaign)
         assert (running.state, running.search.verdict) == ("running", "moving")
         assert (cancelled.state, cancelled.search.verdict) == ("cancelled", "moving")
+        await world.upgrade()
+        assert (await world.status(campaign)).search.verdict == "moving"
 
     search()
 

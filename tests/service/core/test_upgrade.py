@@ -188,3 +188,19 @@ async def test_a_quote_that_an_upgrade_ended_before_it_reused_anything_passes_on
     call = SimpleNamespace(team=None, campaigns=api, backend=backend)
     direct, passed_on = [(await origin_in(call, each, new)).seeds for each in (first, waiting)]
     assert direct and {seed.design for seed in direct} <= {seed.design for seed in passed_on}
+
+
+@simulated()
+async def test_a_quote_says_so_if_the_front_that_it_passes_on_has_been_deleted(world):
+    first, new = await put_away(world, 40), campaign_named("quote", 40)
+    for worker in world.workers:
+        worker.kill()
+    waiting = await quote(world, first)
+    await world.upgrade()
+    await world.finished(waiting)
+    await (api := api_of(world)).delete(None, first)
+    backend = SimpleNamespace(campaigns=api, store=api._store)
+    origin = await origin_in(
+        SimpleNamespace(team=None, campaigns=api, backend=backend), waiting, new
+    )
+    assert f"campaign {first}, since that has been deleted" in origin[0]

@@ -53,6 +53,7 @@ Tell = Callable[[Standing], object]
 FutureSource = str | Path | Mapping[str, Any]
 OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
+_BY_PRECISION: tuple[Stage, ...] = "order", "bound", *SCORED_STAGES
 _STANDING_TRIES = 5
 _NOT_ITS_PARTS = (
     "That result was priced in another campaign, or under a cap on its order. This is its wiring"
@@ -513,16 +514,18 @@ class Source(ABC):
     def _has_store(self) -> bool:
         return True
 
+    def _saved(self, stage: Stage, key: str) -> Result | None:
+        return next((result for result in self.results(stage) if result.key == key), None)
+
     def _find(self, start: str) -> Result:
-        """The one result whose key begins with `start`.
+        """The most precise result of the one wiring whose key begins with `start`.
 
         Only a whole key spares the reading of every result, in which another may begin alike.
         """
         found: dict[str, Result] = {}
         for results in self._likeliest_first():
-            alike = (result for result in results if result.key.startswith(start))
-            orders_first = sorted(alike, key=lambda result: result.stage != "order")
-            found = {result.key: result for result in orders_first} | found  # Scores replace those.
+            alike = [*(each for each in results if each.key.startswith(start)), *found.values()]
+            found = {result.key: result for result in sorted(alike, key=_precision)}
             if found and len(start) == _WHOLE_KEY:
                 break
         if len(found) > 1:
@@ -532,7 +535,9 @@ class Source(ABC):
             is_gone = self._has_store() and self.status().archived
             advice = " The campaign is archived, so ask its archive's file." if is_gone else ""
             raise InputError(f"No result has a key that begins with {start}.{advice}")
-        return found.popitem()[1]
+        [(key, result)] = found.items()
+        unread = _BY_PRECISION[: _precision(result) : -1] if len(start) == _WHOLE_KEY else ()
+        return next(filter(None, (self._saved(stage, key) for stage in unread)), result)
 
     def _likeliest_first(self) -> Iterator[Iterable[Result]]:
         yield chain.from_iterable(self.front(stage).members for stage in SCORED_STAGES)
@@ -574,6 +579,10 @@ def _simulated(works: list[Callable[[], T]]) -> list[T]:
     from fabricsearch.service.system.resources import usable_cores
 
     return map_in_parallel(usable_cores(), partial(with_kernels, stage="final"), works)
+
+
+def _precision(result: Result) -> int:
+    return _BY_PRECISION.index(result.stage)
 
 
 def _picking(stage: Stage) -> Stage:

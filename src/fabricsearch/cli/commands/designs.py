@@ -173,6 +173,7 @@ def export(
     from fabricsearch.decision.capping import capped, is_capping, is_copy_of
     from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
+    from fabricsearch.importing.notes import inferred
     from fabricsearch.prose import text
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
@@ -218,7 +219,8 @@ def export(
     if out.endswith(("/", "/.")) and Path(out) in exported.at(Path(out)):
         file_to_write(out)
     files = write_export(exported, Path(out))
-    for line in (*exported.notes, *notes):
+    told = [] if saved else inferred(wanted)  # Reading its file has printed those.
+    for line in (*(each for each in exported.notes if each not in told), *notes):
         note(line)
     if json:
         print_json(with_standing({"files": [str(path) for path in files]}, settled))

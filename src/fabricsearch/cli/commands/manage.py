@@ -108,10 +108,13 @@ def score(
     json: JsonOption = False,
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
+    from msgspec import to_builtins
+
     from fabricsearch.cli.client.remote import Remote, default_name
     from fabricsearch.decision.orders import Orders
     from fabricsearch.importing.convert import with_its_counts
     from fabricsearch.importing.resolve import split_offer
+    from fabricsearch.report.gaps import no_order
     from fabricsearch.simulate.result import Result
 
     campaign = open_source(target)
@@ -128,10 +131,11 @@ def score(
         scored = score_in(Path(target), wanted, name, usable_cores()).__getitem__
         campaign = open_source(target)
     result = scored(stage)
-    if result.may_cost_more:
-        result = Orders(campaign.orders()).priced(result)
+    orders = Orders(campaign.orders() if result.may_cost_more else ())
+    result = orders.priced(result)
     if json:
-        print_json(with_standing(result, settled))
+        record = to_builtins(result) | no_order(orders.refusal(result.key))
+        print_json(with_standing(record, settled))
     if result.outcome == "failed":
         raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
     if not json:
@@ -162,6 +166,12 @@ def extend(
     status = campaign.status()
     budget = max(status.budget, status.spent)  # Textbook builds may have passed a small one.
     status = campaign.extend(to) if to else campaign.extend_by(by or budget)
+    search = campaign.input().search
+    if search.max_minutes or search.max_core_hours:
+        note(
+            "Its limit on time grows only as its budget passes the largest that it has had."
+            " Once that time is used up, it screens no more."
+        )
     if wait:
         _follow(campaign, json)
     else:

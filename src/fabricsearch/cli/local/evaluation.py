@@ -19,7 +19,7 @@ from fabricsearch.importing.notes import counts_checked
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.findings import part_names
-from fabricsearch.report.gaps import cost_notes
+from fabricsearch.report.gaps import cost_notes, no_order
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import job_notes
 from fabricsearch.report.terminal import sections_view
@@ -41,10 +41,11 @@ class Evaluation(NamedTuple):
     """What its proposals say, if it is a saved wiring."""
     notes: list[str]
     """What must be known of its cost."""
+    order: Result | None
 
     def record(self) -> dict[str, Any]:
         """The result's fields, with the rest beside them."""
-        extras = {"breakdown": self.breakdown, **self.paths._asdict()}
+        extras = {"breakdown": self.breakdown, **self.paths._asdict(), **no_order(self.order)}
         extras["gpus_without_cable"] = gpus_without_cable(self.result.needs)
         if isinstance(self.result.design, CableList):
             extras["counts_checked"] = self.given.counts_checked or counts_checked(
@@ -96,4 +97,6 @@ def evaluate_design(
     given = given_names(proposals).get(result.key, Given())
     result = priced_by(result, saved)
     notes = cost_notes(result, saved)
-    return Evaluation(result, breakdown, paths, phase_sections(result, campaign), given, notes)
+    return Evaluation(
+        result, breakdown, paths, phase_sections(result, campaign), given, notes, saved
+    )

@@ -12,6 +12,7 @@ from fabricsearch.fabric.pricing.catalogue import cages_of
 _LANE = re.compile(r"(.*[0-9])(?:[s/:._-][0-9]+|[a-h])", re.I)
 _CAGE = re.compile(r"swp([0-9]{1,9})(?:s[0-9]+)?", re.I)
 _COUNTED = re.compile(r"[a-z _-]*[0-9]+(?:[/:.sp][0-9]+)*", re.I)
+_JUNOS = re.compile("(et|xe|ge)-[0-9]+/[0-9]+/", re.I)
 _FIRST_LANE = re.compile(r"Ethernet([0-9]{1,9})")
 _MOST_LANES, _MOST_CAGES = 8, 256
 
@@ -73,14 +74,19 @@ def _named_cages(cables: list[tuple[str, Link]], model: Switch) -> list[list[Lin
 
 
 def _is_beyond(port: str, gbps: int, model: Switch) -> bool:
-    """`swp5` counts cages. Other names end in a port of that speed, after any card or cage."""
+    """`swp5` counts cages. Other names end in a port of that speed, after any card or cage.
+
+    The first of three numbers may be a chassis's, and Junos counts from 0.
+    """
     cages = cages_of(model).number
     if cage := _CAGE.fullmatch(port):
         return int(cage[1]) > cages
     if not _COUNTED.fullmatch(port):
         return False
     *outer, last = map(int, re.findall("[0-9]{1,9}", port))
-    return last > model.ports[gbps] or any(number > cages for number in outer)
+    first = 0 if _JUNOS.match(port) else 1
+    outer = outer[1:] or outer
+    return last - first >= model.ports[gbps] or any(number - first >= cages for number in outer)
 
 
 def _count_lanes(ports: list[str]) -> bool:

@@ -3,12 +3,12 @@
 import msgspec
 
 from fabricsearch.decision.futures.records import WhatIf
-from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.server.reader.view import read_header
-from fabricsearch.store.base import Span, Store, Transaction
+from fabricsearch.store.base import Entry, Span, Store, Transaction
 
 
 class WhatIfNote(msgspec.Struct, frozen=True):
@@ -25,9 +25,11 @@ async def note_what_if(store: Store, campaign: str, answer: WhatIf) -> None:
     while True:
         exists = (await read_header(store, campaign)).exists(campaign)
         revision, [found] = await store.read(Span(key))
-        for last in (decode(entry, WhatIfNote).answer for entry in found):
-            if last == text or msgspec.json.decode(last, type=WhatIf).settled > answer.settled:
-                return
+        last = _answer_in(found)
+        if last and (
+            last == text or msgspec.json.decode(last, type=WhatIf).settled > answer.settled
+        ):
+            return
         put = key, encode(WhatIfNote(text, revision))
         if await landed(store, Transaction([exists, unchanged(key, found)], [put])):
             return
@@ -39,4 +41,12 @@ async def last_what_if(store: Store, campaign: str) -> WhatIf | None:
     headers, found = (await store.read(*spans)).spans
     if not headers:
         raise NotFound(f"there is no campaign {campaign}")
-    return msgspec.json.decode(decode(found[0], WhatIfNote).answer, type=WhatIf) if found else None
+    return msgspec.json.decode(last, type=WhatIf) if (last := _answer_in(found)) else None
+
+
+def _answer_in(found: list[Entry]) -> bytes | None:
+    """A damaged note counts as none, since the next what-if works the answer out again."""
+    try:
+        return decode(found[0], WhatIfNote).answer if found else None
+    except Damaged:
+        return None

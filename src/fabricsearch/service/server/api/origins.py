@@ -138,9 +138,14 @@ async def _from_the_front(
     )
     own = {result.key: result.design for result in await _own_results(call.backend, earlier)}
     for link in lineage.before:
-        with contextlib.suppress(NotFound):
+        try:
             own = {r.key: r.design for r in await _own_results(call.backend, link.earlier)} | own
             results += (r for front in (await fronts_of(link.earlier))[::-1] for r in front.members)
+        except NotFound:
+            note += (
+                " That lacks the wirings which it had yet to take over from campaign"
+                f" {link.earlier}, since that has been deleted."
+            )
     names = names_by_key(await read_proposals(call.backend.store, earlier))
     seeds = [own_seed(design, key, names.get(key)) for key, design in own.items()]
     seeds += [seed for seed in owed if seed.source == "user" and seed.key not in own]

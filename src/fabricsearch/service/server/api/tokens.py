@@ -218,11 +218,14 @@ class Tokens:
             if (guard := _guard_of_first(digest, withdrawn))
         ]
         stored = sorted(stored, key=lambda entry: entry.revision)
-        return first + [(_listed(entry), Guard(entry.key, entry.value)) for entry in stored]
+        listed = [(_listed(entry), entry) for entry in stored]
+        makers = {"", *(token.id for token, _ in (*first, *listed))}
+        return first + [(t, Guard(e.key, e.value)) for t, e in listed if _maker_of(e) in makers]
 
     async def _look_up(self, digests: list[str]) -> list[Valid | None]:
         asked_at_s = time.monotonic()
         spans = (await self._store.read(*map(self._span_of, digests))).spans
+        spans = [[] if await self._is_orphan(found) else found for found in spans]
         for digest, found in zip(digests, spans, strict=True):
             assumed = self._assumed.pop(digest, None)
             before = self._valid.pop(digest, None)
@@ -233,6 +236,16 @@ class Tokens:
                 self._revocation.set()
                 self._revocation.clear()
         return [self._valid.get(digest) for digest in digests]
+
+    async def _is_orphan(self, found: list[Entry]) -> bool:
+        """A revocation that is cut short may leave a token which its own had only just made."""
+        is_stored = found and found[0].key.startswith(layout.TOKENS)
+        if not (is_stored and (maker := _maker_of(found[0]))):
+            return False
+        if first := next((digest for digest in self._first if digest.startswith(maker)), None):
+            [withdrawn] = (await self._store.read(self._span_of(first))).spans
+            return not _guard_of_first(first, withdrawn)
+        return not (await self._store.read(Span(layout.token(maker)))).spans[0]
 
     def _span_of(self, digest: str) -> Span:
         if digest in self._first:
@@ -285,6 +298,14 @@ def _ending_with(token_id: str, entries: list[Entry]) -> list[Token]:
     could_make = {("viewer", t.team) for t in old if (t.id, t.role) == (token_id, "team")}
     named = [each.token for each in known if token_id and each.ends_with == token_id]
     return named + [token for token in old if (token.role, token.team) in could_make]
+
+
+def _maker_of(entry: Entry) -> str:
+    """Return the id of the token with which a stored one ends, if it has one."""
+    try:
+        return token_in(entry).ends_with or ""
+    except Damaged:
+        return ""
 
 
 def _unrevoked(digest: str) -> Guard:

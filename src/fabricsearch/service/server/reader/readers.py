@@ -13,7 +13,7 @@ from fabricsearch.decision.records import Front, Status
 from fabricsearch.search.evidence import Trust
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
-from fabricsearch.service.common.versions import is_outdated
+from fabricsearch.service.common.versions import is_older, is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived
@@ -394,6 +394,9 @@ class Readers:
         elif progress.damage:
             problems = [why_failed(progress.damage)]
             control = msgspec.structs.replace(control, state="failed")
+        is_out_of_time = control.stopped_because in ("minutes", "core_hours")
+        if is_out_of_time and control.earlier_budget > control.budget:
+            problems.append(f"it gets more time only with a budget over {control.earlier_budget:,}")
         if counts.disagreements:
             problems.append(
                 f"{counts.disagreements} repeated computations disagreed: check the workers"
@@ -459,9 +462,10 @@ def _progress(notes: list[Entry]) -> Progress:
 def _trust(header: Header, control: Control, progress: Progress) -> Trust | None:
     """An extension leaves the notes of the earlier end, until its breeder has read the log.
 
-    Older releases could call a search `settled` before its end, and those keep their word.
+    Releases before 0.8.0 could call a search `settled` before its end, and those keep their word.
     """
-    trust, is_judged = progress.trust, control.state == "done" or is_outdated(header.simulators)
+    trust = progress.trust
+    is_judged = control.state == "done" or is_older(header.simulators, {"screen": "screen-7"})
     if trust and trust.verdict == "settled" and not is_judged:
         return msgspec.structs.replace(trust, verdict="moving")
     return trust

@@ -1,0 +1,13 @@
+# Hosts with hexadecimal names were ranked wrongly
+
+Kind: a wrong answer. Status: fixed.
+
+A model that tested 0.9.0 left it as a lead. `cn0a` came before `cn01`, which gave another wiring with no question.
+
+Cause: Names were sorted by their runs of decimal digits, and that order was taken as sure if it kept like hosts together.
+
+Fix: Names of one length that differ only in hexadecimal digits are sorted as text, which is their numbers' order in either base.
+
+Test: `test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers`, in `tests/importing/test_hosts_ports.py`.
+
+Cost: None.
