@@ -11,8 +11,11 @@ from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Page
 from fabricsearch.service.server.reader.prefix import prefix_named
+from fabricsearch.service.server.reader.readers import Readers
+from fabricsearch.service.server.reader.tally import Tally
+from fabricsearch.service.server.reader.view import Views
 from fabricsearch.store.base import Span, Transaction
-from tests.service.core.test_campaigns import fresh_api
+from tests.service.core.test_campaigns import api_of, fresh_api
 from tests.service.core.test_damage import damage
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
@@ -22,10 +25,16 @@ from tests.service.simulation.world import campaign_named
 EVERY = 100
 
 
-async def long_log(world):
-    """A campaign that waits for workers, and its results with their cursors."""
+async def long_log(world, api=None):
+    """A campaign that waits for workers, and its results with their cursors.
+
+    The server of `api` reads its first results, and no more.
+    """
     with patch("fabricsearch.service.server.breeder.compactor.CHECKPOINT_RESULTS", EVERY):
         campaign = await world.submit(campaign_named("long", 100_000))
+        if api:
+            await world.until(lambda: world.store.results[campaign])
+            await api.status(None, campaign)
         await world.until(lambda: len(world.store.results[campaign]) > 12 * EVERY)
     for worker in world.workers:
         worker.kill()
@@ -87,6 +96,23 @@ async def test_a_crowd_reads_a_past_front_once_and_from_a_milestone(world):
     assert 0 < rows_read(merged) < len(results) / 3
     with pytest.raises(Conflict):
         await api.front(None, campaign, "screen", cursor._replace(digest=bytes(16)))
+
+
+@simulated(evaluators=8)
+async def test_a_server_that_last_read_a_log_long_ago_goes_on_from_its_checkpoint(world):
+    """So does the one that took the submission, when it is asked to cancel."""
+    api = Readers(api_of(world)._context, Views(api_of(world)._store))
+    campaign, results = await long_log(world, api)
+    with (
+        patch("fabricsearch.service.server.reader.view._FAR_BEHIND", 2 * EVERY),
+        patch("fabricsearch.service.log.cursor.PAGE_ROWS", 16),
+        patch.object(Tally, "add", autospec=True, side_effect=Tally.add) as tallied,
+    ):
+        status = await api.status(None, campaign)
+    assert (status.all_saved.total(), status.cursor) == (len(results), results[-1]["cursor"])
+    assert rows_read(tallied) < len(results) / 3
+    for result in results[0], results[len(results) // 2], results[-1]:
+        await check_the_past(api, world, campaign, result)
 
 
 @simulated(evaluators=8)

@@ -19,6 +19,7 @@ from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.breeder.planner import Planner
 from fabricsearch.service.server.breeder.steps import Start, Step
 from fabricsearch.service.server.questions import Questions
+from fabricsearch.service.server.reader.view import View
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Transaction
 from tests.search.test_offers import with_offers
@@ -72,6 +73,20 @@ async def seconds_to_finish(world, campaign):
 @simulated()
 async def test_a_successor_hears_only_the_end_of_the_log(world):
     assert await seconds_to_finish(world, await stop_midway(world)) < REPLAY_S / 2
+
+
+@simulated(servers=1)
+async def test_a_successor_and_its_readers_open_the_log_only_once(world):
+    campaign = await stop_midway(world)
+    with mock.patch.object(View, "_tally_in", autospec=True, side_effect=View._tally_in) as opened:
+        world.start_server("server-0")
+        world.start_worker(8)
+        while len(wirings(world, campaign)) < RESULTS + 30:
+            await asyncio.sleep(0.02)
+            await api_of(world).status(None, campaign)
+    assert opened.call_count == 1
+    await world.finished(campaign)
+    await checks.check_done(world, campaign, exactly=True)
 
 
 @simulated(evaluators=8, screen_s=0.01)

@@ -55,6 +55,7 @@ def small_limits():
         mock.patch("fabricsearch.service.server.breeder.compactor.CHECKPOINT_RESULTS", 20),
         mock.patch("fabricsearch.service.server.breeder.shell.BOOKMARKED_RESULTS", 10),
         mock.patch("fabricsearch.service.server.breeder.segments.SEGMENT_RESULTS", 15),
+        mock.patch("fabricsearch.service.server.reader.view._FAR_BEHIND", 10),
         mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 5),
         mock.patch("fabricsearch.service.log.lane._MOST_BATCHES", 3),
         mock.patch("fabricsearch.service.server.partition.machine.COMMIT_BYTES", 1500),

@@ -162,13 +162,16 @@ class Cursor:
         unread = (lane.span() for lane in self._lanes)
         return [self.control_guard, *(Guard(span.start, None, span.end) for span in unread)]
 
-    def _check_length(self) -> None:
-        """No gap shows that a lane's last batches are missing."""
+    def noted(self) -> int:
+        """Return how many results the log has at least, by the breeder's notes."""
         counts = None
         with contextlib.suppress(Damaged):
             counts = decode(self.notes[0], _Noted).counts if self.notes else None
-        if counts and self.passed is not None and self.passed < sum(counts.saved.values()):
-            saved = sum(counts.saved.values())
+        return sum(counts.saved.values()) if counts else 0
+
+    def _check_length(self) -> None:
+        """No gap shows that a lane's last batches are missing."""
+        if self.passed is not None and self.passed < (saved := self.noted()):
             raise Damaged(f"the log holds {self.passed:,} results, and {saved:,} were saved")
 
     def _lagging(self) -> list[Lane]:

@@ -130,13 +130,10 @@ class BreederShell:
 
     async def _take_a_turn(self) -> bool:
         header = await read_header(self._store, self._campaign)
-        view = self._views.new(self._campaign, header, is_indexed=True)
-        try:
-            return await self._own(view, LogCompactor(self._store, view, self._fence))
-        finally:
-            self._views.withdraw(view)
+        with contextlib.ExitStack() as ending:
+            return await self._own(header, ending)
 
-    async def _own(self, view: View, compactor: LogCompactor) -> bool:
+    async def _own(self, header: Header, ending: contextlib.ExitStack) -> bool:
         campaign = self._campaign
         keys = [layout.named(layout.CONTROLS, campaign), self._progress_key]
         keys += [layout.campaign_input(campaign), layout.bookmark(campaign)]
@@ -145,22 +142,28 @@ class BreederShell:
             return True
         self._progress = decode(progress[0], Progress) if progress else Progress()
         control = decode(controls[0], Control)
-        if control.state == "running" and is_outdated(view.header.simulators):
-            await self._end_outdated(view.header, control, unchanged(keys[0], controls))
+        if control.state == "running" and is_outdated(header.simulators):
+            await self._end_outdated(header, control, unchanged(keys[0], controls))
             return False
+        segments = Segments(self._context, campaign, self._fence)
+        resumes = control.state == "running" and not self._progress.inheritance
+        if resumes := resumes and await segments.exist():
+            view = self._views.plain(campaign, header)  # Its readers would open one anyway.
+        else:
+            view = self._views.new(campaign, header, is_indexed=True)
+        ending.callback(self._views.withdraw, view)
+        compactor = LogCompactor(self._store, view, self._fence)
         if control.state == "running":
             run = f"{self._epoch}.{control.version}"  # One epoch may see a campaign resume.
-            segments, bookmark = Segments(self._context, campaign, self._fence), None
-            if not self._progress.inheritance and await segments.exist():
-                view.index = None  # It then starts from a checkpoint too.
-            else:
-                bookmark = await brought_up_to_date(self._store, campaign, bookmarks)
+            bookmark = (
+                None if resumes else await brought_up_to_date(self._store, campaign, bookmarks)
+            )
             if not inputs:
                 raise Damaged(f"{keys[2]!r} is missing")
             text = decode(inputs[0], bytes)
             sha256 = self._progress.seeds
             seeds = await read_seeds(self._store, campaign, sha256) if sha256 else []
-            start = Start(campaign, view.header.team, run, text, bookmark, seeds)
+            start = Start(campaign, header.team, run, text, bookmark, seeds)
             start = replace(start, reuse=self._progress.reuse or "")
             start = replace(start, reuse_in_full=self._progress.reuse_in_full)
             start = replace(start, inheritance=self._progress.inheritance)

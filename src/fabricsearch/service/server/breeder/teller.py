@@ -14,7 +14,7 @@ from fabricsearch.store.tasks import begin
 
 
 class Teller:
-    """It tells the pages that a new view reads, and has the breeder's segments stored."""
+    """It tells the pages that a view reads, and has the breeder's segments stored."""
 
     def __init__(self, view: View, driver: Driver, segments: Segments) -> None:
         self._view, self._driver, self._segments = view, driver, segments
@@ -23,7 +23,7 @@ class Teller:
         """It reads from the last segment up to that position, from which the view goes on."""
 
     async def load(self) -> None:
-        """Begin with the predecessors' segments. The view may then begin at any checkpoint."""
+        """Begin with the predecessors' segments. The view may be anywhere, and have readers."""
         view = self._view
         view.untold = None
         opening = begin(until_answered(view.refresh))
@@ -38,12 +38,18 @@ class Teller:
         self._gap = self._segments.cursor(view.header.partitions), view.tally.position
 
     async def catch_up(self) -> None:
-        """Tell all that was saved before this call. It may be called again if a read fails."""
+        """Tell all that was saved before this call, or leave the end of it for `last_page`.
+
+        It may be called again if a read fails.
+        """
         if self._gap:
             cursor, upto = self._gap
             async for page in cursor.catch_up():
                 await self.tell(page[page.rows["position"] <= upto])
             self._gap = None
+        if not self._view.index:
+            await self._view.refresh()
+            return
         async for _ in self._view.follow():
             while self._untold:
                 await self.tell(self._untold.popleft())

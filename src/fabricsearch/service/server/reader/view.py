@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from functools import partial
 
 from fabricsearch.decision.orders import Orders
@@ -36,6 +36,8 @@ _INDEXED_VIEWS = 16
 _RECENT_S = 1.0
 _SHORT_LOG = 5000
 """Its upkeep takes less time than a child process takes to start."""
+_FAR_BEHIND = 75_000
+"""A view that lacks more results goes on from the newest checkpoint, as a new one would."""
 _LATELY_S = 30.0
 _CROWD_S = 0.1
 """Two reads so close together are worth following a log for. One who polls is not."""
@@ -87,7 +89,7 @@ class View:
         """Where to work on its log."""
         return self._aside if self.tally.saved() > _SHORT_LOG else in_a_thread
 
-    async def follow(self) -> AsyncIterator[None]:
+    async def follow(self) -> AsyncGenerator[None, None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
         async for page in self.cursor.catch_up():
             for scored in self._scored.values():
@@ -237,7 +239,9 @@ class View:
             with contextlib.suppress(NotFound, Damaged):
                 await self._start_from(await self._newest_summary())
         try:
-            await self._read_on()
+            if not await self._read_on_if_near():
+                await self._skip_ahead()
+                await self._read_on()
         except Archived:
             self._scored = self._nothing_scored()  # Every server then knows the same.
             await self._start_from(self.cursor.control.summary)
@@ -253,6 +257,25 @@ class View:
         async for _ in self.follow():
             pass
 
+    async def _read_on_if_near(self) -> bool:
+        """Return whether it has caught up. One that must see every page always does."""
+        async with contextlib.aclosing(self.follow()) as pages:
+            async for _ in pages:
+                if self._may_skip and self.cursor.noted() > self.tally.saved() + _FAR_BEHIND:
+                    return False
+        return True
+
+    @property
+    def _may_skip(self) -> bool:
+        return not self.index and self.untold is None
+
+    async def _skip_ahead(self) -> None:
+        with contextlib.suppress(NotFound, Damaged):
+            if (summary := await self._newest_summary()) and summary != self._summary:
+                tally = await self._tally_in(summary)
+                if self._may_skip and tally.position > self.tally.position:
+                    self._adopt(summary, tally)
+
     async def _newest_summary(self) -> str | None:
         keys = layout.named(layout.CONTROLS, self.campaign), layout.checkpoint(self.campaign)
         controls, checkpoints = (await self._store.read(*map(Span, keys))).spans
@@ -262,15 +285,21 @@ class View:
 
     async def _start_from(self, summary: str | None) -> None:
         if summary is not None and summary != self._summary:
-            data = await read_blob(self._store, self.campaign, summary)
-            tally = decode(Entry(summary.encode(), data, 0), Tally)
-            with contextlib.suppress(Damaged):  # Its fronts are worth keeping alone.
-                tally.prefix = tally.prefix or await self._earlier_prefix(tally.position)
-            self.tally, self._prefixes = tally, Prefixes(tally.prefix or Prefix())
-            self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self.tally.saved())
-            self._summary = summary
-            for weigher in self._weighers.values():
-                weigher.start_at(tally)
+            self._adopt(summary, await self._tally_in(summary))
+
+    async def _tally_in(self, summary: str) -> Tally:
+        data = await read_blob(self._store, self.campaign, summary)
+        tally = decode(Entry(summary.encode(), data, 0), Tally)
+        with contextlib.suppress(Damaged):  # Its fronts are worth keeping alone.
+            tally.prefix = tally.prefix or await self._earlier_prefix(tally.position)
+        return tally
+
+    def _adopt(self, summary: str, tally: Tally) -> None:
+        self.tally, self._prefixes = tally, Prefixes(tally.prefix or Prefix())
+        self.cursor = Cursor(self._store, self.campaign, tally.marks, tally.saved())
+        self._summary = summary
+        for weigher in self._weighers.values():
+            weigher.start_at(tally)
 
     async def _earlier_prefix(self, position: int) -> Prefix | None:
         """A summary holds only its own, so the log is read from the milestone before."""
@@ -337,8 +366,11 @@ class Views:
         return View(self._store, campaign, header, index, self._aside)
 
     def of(self, campaign: str, header: Header) -> View:
-        new = partial(self.new, campaign, header)
-        return self._shared.get(campaign) or _kept(self._plain, _PLAIN_VIEWS, campaign, new)
+        return self._shared.get(campaign) or self.plain(campaign, header)
+
+    def plain(self, campaign: str, header: Header) -> View:
+        """The one that readers have while no breeder shares its own. It has no index."""
+        return _kept(self._plain, _PLAIN_VIEWS, campaign, partial(self.new, campaign, header))
 
     def indexed(self, campaign: str, header: Header) -> View:
         new = partial(self.new, campaign, header, is_indexed=True)
@@ -356,6 +388,7 @@ class Views:
         """Readers keep it, since a campaign is read most just after its end."""
         if self._shared.get(view.campaign) is view:
             del self._shared[view.campaign]
+            view.index = None
             _kept(self._plain, _PLAIN_VIEWS, view.campaign, lambda: view)
 
     def _shared_with_index(self, campaign: str) -> View | None:
