@@ -60,6 +60,16 @@ def test_links_that_seldom_fail_call_for_no_further_finalists():
     assert sum(result.stage == "final" for result in taken) <= MOST_RIVALS + 1
 
 
+def test_a_poor_finalist_that_is_scored_first_calls_for_no_rechecks():
+    world = world_of_links(lambda _: (0.2, 0.025), 0.1, 1000)
+    world.settle(Question())
+    poor = [*world.scores["final"].values()][-1]
+    rechecked = [each for each in world.log if each.stage == "fine"][:200]
+    log = [*world.scores["screen"].values(), *rechecked, world.scores["fine"][poor.key]]
+    before, after = (Evidence(world.campaign, log + more).plan(Question()) for more in ([], [poor]))
+    assert before.stage == after.stage == "final"
+
+
 def test_a_planner_that_has_looked_ahead_ranks_finalists_as_a_reader_does():
     world = world_of_links(lambda number: (0.3 - number / 100, 0.025))
     planner = Evidence(world.campaign, world.log)

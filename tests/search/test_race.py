@@ -75,6 +75,21 @@ def test_screened_bounds_show_which_others_are_as_good_as_their_screens():
     assert np.quantile(tightness[::2], 0.9) < 0.15 and np.quantile(tightness[1::2], 0.1) > 0.85
 
 
+def test_many_twins_that_agree_do_not_vouch_for_an_unlike_wiring_of_their_speed():
+    """Elsewhere the screen is off by 1% at random."""
+    draw, rails = Random(1), Genome((Attached(400, 8, stride=8),))
+    twins = [scored(f"twin-{n}", 100 + n / 100, 5, 0.8) for n in range(600)]
+    others = [scored(n, 90 - n / 10, 5.5 + n / 100, 0.8) for n in range(600)]
+    fine = [replace(r, stage="fine") for r in twins[1:]]
+    fine += [
+        replace(r, stage="fine", step_time_s=r.step_time_s * draw.gauss(1, 0.01)) for r in others
+    ]
+    unlike = scored("unlike", 130, 5, 0.8, design=rails)
+    estimates = estimates_of([*twins, *others, unlike, *fine])
+    of_twin, of_unlike = estimates.of(estimates.places(["twin-0", "unlike"])).error[:, 0]
+    assert of_twin < 1e-4 and of_unlike > 5e-4
+
+
 def test_a_lucky_draw_sets_no_bar():
     """The luckiest of 200 twins seem to match a wiring that is truly 1% faster than they are."""
     draw = Random(1)

@@ -239,12 +239,16 @@ class Contest:
 
     @cached_property
     def _harmless_bar(self) -> float:
-        """A regret below the best finalist, by its simulated links. With no finalist it is 0."""
+        """A regret below the best finalist, by its simulated links. With no finalist it is 0.
+
+        While the leaders' final scores are out, the best finalist so far may be a poor one. So it
+        is at most the best estimate, whose wiring would be a finalist's rival.
+        """
         passing = filter(self._filters.admits, self._finals.values())
         costs = (
             (self._gpus_cost + p.cost) * p.step_time_s * (1 + self._lost[p.key]) for p in passing
         )
-        return min(costs, default=0) * (1 - MOST_REGRET)
+        return float(min(self._bar, min(costs, default=0) * (1 - MOST_REGRET)))
 
     @cached_property
     def _charges(self) -> Values:

@@ -25,7 +25,8 @@ like wirings alike, and so are learnt with the residual."""
 _TRIED = 100
 """The share that best fits so many of a band's wirings holds for all of it."""
 _BAND_WEIGHT = 0.3
-"""The band's usual miss counts as so many twins, when neighbours give the size of an error."""
+"""The band's usual miss counts as so many twins, when neighbours give the size of an error. It is
+at least the mean of all bands'."""
 _FIRST_DOUBT = 0.3
 """With nothing known, an error is this share of the delay. It falls with each known wiring."""
 _BEYOND = 3
@@ -57,20 +58,23 @@ class Regression:
         parts = np.array_split(order, 1 + len(order) // _BAND) if len(order) else []
         self._edges = np.array([known.delays[part[0]] for part in parts[1:]])
         self._bands: list[_Band] = []
-        self._least: list[tuple[float, float]] = []
-        left_out, noise, start = Guess(*np.zeros((2, len(order)))), errors.copy(), 0
+        self._least_amounts: list[float] = []
+        owns, start = list[slice](), 0
         for part in parts:
             first = max(0, start - _OVERLAP)
             some = order[first : start + len(part) + _OVERLAP]
             shares = (each[some] / known.delays[some] for each in (residuals, errors))
-            self._bands.append(band := _Band(known.features[some], *shares))
-            self._least.append(
-                (band.least, residuals[some].min() - _BEYOND * residuals[some].std())
-            )
-            own = slice(start - first, start - first + len(part))
-            left_out.mean[part], left_out.error[part] = (each[own] for each in band.left_out)
-            noise[part] *= band.luck_share
+            self._bands.append(_Band(known.features[some], *shares))
+            self._least_amounts.append(residuals[some].min() - _BEYOND * residuals[some].std())
+            owns.append(slice(start - first, start - first + len(part)))
             start += len(part)
+        left_out, noise = Guess(*np.zeros((2, len(order)))), errors.copy()
+        usual_miss = sum(band.usual_miss for band in self._bands) / max(1, len(parts))
+        for band, part, own in zip(self._bands, parts, owns, strict=True):
+            # In a band of twins each foretells the next, which says nothing of an unlike wiring.
+            band.usual_miss = max(band.usual_miss, usual_miss)
+            left_out.mean[part], left_out.error[part] = (each[own] for each in band.left_out())
+            noise[part] *= band.luck_share
         mean, error = self._scaled(left_out, known.delays)
         miss = residuals - mean
         self.surprises = -miss / np.hypot(error, noise)
@@ -96,7 +100,8 @@ class Regression:
     def best_case(self, delays: Values) -> Values:
         """A residual that hardly any wiring of that delay beats. It is quick enough for a log."""
         bands = np.searchsorted(self._edges, delays)
-        share, amount = np.array(self._least or [(0, 0)])[bands].T
+        shares = [band.least_share - _BEYOND * band.usual_miss for band in self._bands]
+        share, amount = np.array([shares or [0], self._least_amounts or [0]])[:, bands]
         return np.asarray(np.maximum(share * delays, amount) - _BEYOND * self._doubt * delays)
 
     def _blocks(self, wirings: Sample) -> Iterator[tuple["_Band", Places]]:
@@ -129,16 +134,23 @@ class _Band:
         self._inverse = _inverse(likeness + np.diag(_OWN + noise))
         self._pulls, precision = self._inverse @ (shares - self._usual), self._inverse.diagonal()
         self._misses = 1.25 * np.abs(self._pulls) / np.sqrt(precision)
+        self.usual_miss, self.least_share = float(self._misses.mean()), float(shares.min())
         np.fill_diagonal(likeness, 0)
-        error = self._error(likeness, 1 / precision - noise)
-        self.left_out = Guess(shares - self._pulls / precision, error)
-        self.least = shares.min() - _BEYOND * self._misses.mean()
+        self._left_out = shares - self._pulls / precision, 1 / precision - noise
+        self._their_neighbours = self._neighbours(likeness)
+
+    def left_out(self) -> Guess:
+        """Each known wiring's share, as the others foretell it."""
+        mean, variance = self._left_out
+        return Guess(mean, self._error(self._their_neighbours, variance))
 
     def guess(self, features: Values) -> Guess:
         likeness = self._likeness(features)
         inverse, pulls = (each.astype(features.dtype) for each in (self._inverse, self._pulls))
         variance = 1 + _OWN - np.vecdot(likeness @ inverse, likeness)
-        return Guess(self._usual + likeness @ pulls, self._error(likeness, variance))
+        return Guess(
+            self._usual + likeness @ pulls, self._error(self._neighbours(likeness), variance)
+        )
 
     def mean(self, features: Values) -> Values:
         pulls = self._pulls.astype(features.dtype)
@@ -153,11 +165,14 @@ class _Band:
         np.sqrt(np.abs(squares, out=squares), out=squares)
         return np.asarray(np.exp(np.negative(squares, out=squares), out=squares))
 
-    def _error(self, likeness: Values, variance: Values) -> Values:
-        """This uses up the `likeness`."""
+    def _neighbours(self, likeness: Values) -> Values:
+        """The weighted sum of their misses, and that of the weights. It uses up the `likeness`."""
         near = np.square(np.square(likeness, out=likeness), out=likeness)
         terms = np.column_stack([self._misses, np.ones(len(self._misses))])
-        misses, weights = (near @ terms.astype(near.dtype) + _BAND_WEIGHT * terms.mean(axis=0)).T
+        return np.asarray(near @ terms.astype(near.dtype))
+
+    def _error(self, neighbours: Values, variance: Values) -> Values:
+        misses, weights = (neighbours + _BAND_WEIGHT * np.array([self.usual_miss, 1])).T
         return np.asarray(misses / weights * np.sqrt(variance.clip(_OWN)))
 
 
