@@ -8,7 +8,7 @@ import pytest
 
 from fabricsearch.fabric.cable_list import read_cable_list
 from fabricsearch.fabric.compact import compact_of
-from fabricsearch.fabric.lifelines import lifelines
+from fabricsearch.fabric.lifelines import bridges, lifelines
 from fabricsearch.fabric.reach import connectivity
 from tests.report import samples
 
@@ -72,3 +72,21 @@ def test_random_wirings_of_one_island(seed, relays):
     links += [(leaves[n], draw.choice(leaves[:n])) for n in range(1, 8)]
     links += [tuple(draw.sample(leaves, 2)) for _ in range(seed % 4)]
     assert counted(links, relays) == naive(links, relays)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_bridge_is_a_link_without_which_two_leaves_are_parted(seed):
+    """The switches form a random forest with a few more links, and only some have GPUs."""
+    draw, names = random.Random(seed), [f"s{n}" for n in range(12)]
+    leaves = draw.sample(names, 8)
+    links = [(names[n], draw.choice(names[:n])) for n in range(1, 12) if draw.random() < 0.85]
+    links += [tuple(draw.sample(names, 2)) for _ in range(seed % 5)]
+
+    def pairs(trunks):
+        islands = nx.connected_components(nx.Graph(trunks))
+        return sum(len([*combinations(each.intersection(leaves), 2)]) for each in islands)
+
+    rows = [(f"gpu{gpu}", leaves[gpu // 8]) for gpu in range(GPUS)] + links
+    text = "a,b,gbps\n" + "".join(f"{a},{b},400\n" for a, b in rows)
+    expected = sum(pairs(links[:n] + links[n + 1 :]) < pairs(links) for n in range(len(links)))
+    assert bridges(compact_of(read_cable_list(text, GPUS, True), 8)) == expected

@@ -145,7 +145,6 @@ def test_a_tenant_whose_neighbour_is_cut_off_is_simulated_without_it(stage):
         assert found[name].step_s == pytest.approx(least_s, rel=1e-6)
 
 
-@open_bug("a-planes-only-trunk-stops-no-job")
 def test_the_year_s_stops_count_each_trunk_whose_outage_takes_a_restart():
     rows = [(f"gpu{g}", f"leaf{p}-{g // 32}", 1) for g in range(64) for p in (0, 1)]
     rows += [(f"leaf{p}-0", f"leaf{p}-1", 1) for p in (0, 1)]

@@ -11,7 +11,6 @@ from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.damage import with_switches_down
 from fabricsearch.simulate.result import Rivals, is_sound
 from tests.fabric.campaigns import cable_list
-from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import HARDWARE, PACKED, plain, random_trials, trials_of
 from tests.simulate.test_tenants import DENSE, mix, read
 from validation.fine.cases import small_campaign
@@ -121,9 +120,7 @@ def test_a_sprayed_failure_is_its_outage_where_it_takes_a_widest_trunk():
     assert scores(trials, "final").failure_slowdown == pytest.approx(slowdown, rel=0.02)
 
 
-@pytest.mark.parametrize(
-    "later", ["final", pytest.param("fine", marks=open_bug("final-misses-the-worst-sprayed-spine"))]
-)
+@pytest.mark.parametrize("later", ["final", "fine"])
 def test_two_sprayed_spines_that_tie_in_the_screen_are_both_failed(later):
     """Each word has a leaf's cables to the four spines. Traffic can be steered round the first."""
     planes = (

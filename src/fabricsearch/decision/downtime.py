@@ -8,7 +8,7 @@ docs/report.md has the rules. These are the lesser assumptions:
 - No failure loses more than a restart would, and each harms one job of a workload's `copies`. If
   GPUs with cables are spare, only the jobs' share of the failures counts.
 - Results of 0.4.0 and earlier do not list their fatal links. For those, only a GPU's only link is
-  taken to be one.
+  taken to be one. Those of 0.8.0 and earlier do not count their `bridges`.
 - A cable that reaches at most 7 m is copper, and any other has two optics. The bill says how many
   there are of each. Copper is taken to go to the GPUs first.
 - A module with several ports fails as a whole. That stops a job if it holds all of a GPU's links in
@@ -155,7 +155,7 @@ class Downtimes:
         switches = (wiring.switches or 0) * parts.switch
         to_gpus, between = links.lifelines or (0 if self._relays else links.only, 0)
         if not fails_over:
-            to_gpus = links.to_gpus
+            to_gpus, between = links.to_gpus, max(between, wiring.bridges or 0)
         fatal_links = gpu_links * to_gpus / (links.to_gpus or 1)
         fatal_trunks = trunks * between / max(1, links.in_all - links.to_gpus)
         fatal_switches = 0 if fails_over and not cut_off else switches

@@ -3,10 +3,10 @@
 import numpy as np
 
 from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks
-from fabricsearch.fabric.islands import Contacts, Forest, needed_islands
+from fabricsearch.fabric.islands import Contacts, Forest, islands_of, needed_islands
 from fabricsearch.fabric.reach import Connectivity, reach_of
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, zeros
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 def lifelines(compact: Compact, reach: Connectivity, relays: bool) -> tuple[int, int]:
@@ -22,6 +22,14 @@ def lifelines(compact: Compact, reach: Connectivity, relays: bool) -> tuple[int,
         _to_gpus(servers, size, size if relays else 1, islands.of, contacts, needed),
         _between_switches(compact.switches, islands.forest, is_needed),
     )
+
+
+def bridges(compact: Compact) -> int:
+    """How many links between switches are the only way between two leaves.
+
+    A job that cannot fail over stops without one, even if its GPUs have other ports.
+    """
+    return _between_leaves(compact.switches, islands_of(compact, False).forest, compact.leaves)
 
 
 @loop
@@ -45,15 +53,39 @@ def _to_gpus(
 
 @loop
 def _between_switches(switches: SwitchLinks, forest: Forest, is_needed: Int32s) -> int:
-    """Each is the only link out of a subtree of the search, between two switches that are needed.
+    """Each is the only link out of a subtree of the search, and joins two needed switches."""
+    suspects, found = zeros(len(forest.order)), 0
+    for switch in range(len(forest.order)):
+        if is_needed[switch] and forest.parent[switch] >= 0 and is_needed[forest.parent[switch]]:
+            suspects[found], found = switch, found + 1
+    return _only_ways_out(switches, forest, suspects[:found])
+
+
+@loop
+def _between_leaves(switches: SwitchLinks, forest: Forest, leaves: int) -> int:
+    """Each is the only link out of a subtree that has some of its island's leaves, but not all."""
+    order, place, end, parent, hangs = forest
+    suspects, before, found, of_island = zeros(len(order)), zeros(len(order) + 1), 0, 0
+    for at in range(len(order)):
+        before[at + 1] = before[at] + (order[at] < leaves)
+    for at in range(len(order)):
+        switch = order[at]
+        own = before[end[switch]] - before[place[switch]]
+        if parent[switch] < 0:
+            of_island = own
+        elif hangs[switch] and 0 < own < of_island:
+            suspects[found], found = switch, found + 1
+    return _only_ways_out(switches, forest, suspects[:found])
+
+
+@inner
+def _only_ways_out(switches: SwitchLinks, forest: Forest, suspects: Int32s) -> int:
+    """How many of the suspects' subtrees have only one link out, which is to their parent.
 
     A link that is not of the tree joins a switch to one above it, so sums count those that leave.
     """
     (first, peer, _, links, _), (order, place, end, parent, _) = switches, forest
-    suspects, before, found, count = zeros(len(order)), zeros(len(order) + 1), 0, 0
-    for switch in range(len(order)):
-        if is_needed[switch] and parent[switch] >= 0 and is_needed[parent[switch]]:
-            suspects[found], found = switch, found + 1
+    before, found, count = zeros(len(order) + 1), len(suspects), 0
     for at in range(len(order) if found else 0):
         upward = before[at]
         for edge in range(first[order[at]], first[order[at] + 1]):

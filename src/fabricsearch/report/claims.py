@@ -193,6 +193,7 @@ def _moved(saved: Result, old: Result, new: Result) -> Result:
         **{name: scaled(name) for name in names},
         gpus_cut_off=new.gpus_cut_off,
         lifelines=new.lifelines,
+        bridges=new.bridges,
         failure_rates=new.failure_rates,
     )
 

@@ -82,6 +82,7 @@ class Phased(Generic[E]):
             stage=stage,
             simulator=SIMULATOR[stage],
             lifelines=(max(to_gpus), max(between)),
+            bridges=max(each.bridges or 0 for each in results),
             failure_error=max(each.failure_error or 0 for each in results) or None,
             work_s=round(sum(each.work_s or 0 for each in results), 3) or None,
         )

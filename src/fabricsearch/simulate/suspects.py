@@ -66,6 +66,16 @@ def all_suspects(
     ]
 
 
+def ranked_by_screen(screen: Screen, job: ScreenedJob, suspects: list[int]) -> list[Failure]:
+    """Some suspects with the screen's steps, the longest first."""
+    if not (job.loads and suspects):
+        return []
+    nodes = np.sort(np.array(suspects, np.int32))
+    paces = screen.paces_without(nodes, dict.fromkeys(job.loads, slice(None)))
+    failures = map(Failure, job.steps_s(paces.__getitem__, len(nodes)).tolist(), nodes.tolist())
+    return sorted(failures, key=lambda each: -round(each.step_s, _DIGITS))
+
+
 def _uneven_links(fabric: Fabric) -> Keys | None:
     """For each node a key of its links to other switches, or None if the wiring is even."""
     network = fabric.network

@@ -64,6 +64,7 @@ class _Phase(Struct):
     gpus_cut_off: _Count
     workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS + MAX_TENANTS)]
     lifelines: tuple[_Count, _Count] | None
+    bridges: _Count | None
     copper_links: _Count | None
     optics: tuple[_Count, _Count, _Count] | None
     link_slowdowns: tuple[_Amount, _Amount] | None
@@ -98,6 +99,7 @@ class _Ranges(Struct):
     work_s: _Amount | None
     gpus_cut_off: _Count | None
     lifelines: tuple[_Count, _Count] | None
+    bridges: _Count | None
     link_slowdowns: tuple[_Amount, _Amount] | None
     workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS + MAX_TENANTS)]
     layouts: Annotated[dict[_Word, _Layout], Meta(max_length=MAX_WORKLOADS)]
