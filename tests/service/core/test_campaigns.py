@@ -319,6 +319,31 @@ async def test_a_lookup_that_an_archiving_overtakes_does_not_deny_the_result(wor
 
 
 @simulated()
+async def test_lookups_share_an_index_s_shards_and_outlive_none_of_its_changes(world):
+    campaign, api = await put_away(world), await fresh_api(world)
+
+    async def look_all_up():
+        for result in list(world.store.results[campaign]):
+            line = await api.lookup(None, campaign, result["stage"], result["key"])
+            assert json.loads(line) == result
+
+    await look_all_up()
+    with patch.object(world.store, "select", wraps=world.store.select) as select:
+        await look_all_up()
+    shards = layout.index(campaign).start
+    assert not any(call.args[0].start.startswith(shards) for call in select.call_args_list)
+    await api.extend(None, campaign, 200)
+    await world.finished(campaign)
+    await world.until(lambda: not world.store.select(prefix(layout.BREEDERS)))
+    await look_all_up()
+    results = list(world.store.results[campaign])
+    await api_of(world).delete(None, campaign)
+    for result in results:
+        with pytest.raises(NotFound):
+            await api.lookup(None, campaign, result["stage"], result["key"])
+
+
+@simulated()
 async def test_a_list_counts_what_users_add_to_a_finished_campaign(world):
     campaign, api = await put_away(world), await fresh_api(world)
     [before] = await api.statuses(None)

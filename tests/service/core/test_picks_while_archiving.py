@@ -80,6 +80,7 @@ async def followed(world, campaign):
     view = View(store, campaign, await read_header(store, campaign))
     async for _ in view.follow():
         pass
+    view._scored = view._nothing_scored()  # As if it had begun at a checkpoint.
     return view
 
 

@@ -48,6 +48,8 @@ class Wanted(NamedTuple):
         return cls(stage, design_column(design) ^ ALL_STAGES.index(stage), text)
 
     def among(self, lines: Iterable[bytes]) -> bytes | None:
+        if self.text.startswith(b"{"):
+            return next((line for line in lines if line.startswith(self.text)), None)
         return next((line for line in lines if self.text in line), None)
 
 
@@ -118,10 +120,27 @@ class Index:
         return await _fetch(self._store, self._campaign, places, wanted)
 
 
-async def find_in_store(store: Store, campaign: str, wanted: Wanted) -> bytes | None:
-    """Use the index that `Index.write` stored."""
-    found = [line async for _, line in find_all_in_store(store, campaign, [wanted])]
-    return found[0] if found else None
+class StoredIndexes:
+    """Uses the indexes that `Index.write` has stored. It keeps the shards that it read last.
+
+    A shard of a million results is 250 kB, and a question looks thousands of results up.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._shards: dict[bytes, bytes] = {}
+
+    async def find(self, campaign: str, wanted: Wanted) -> bytes | None:
+        """Return the result as JSON. An old shard may lack it, but never misleads."""
+        key = layout.index_shard(campaign, wanted.hash % SHARDS)
+        if found := await _fetch_by(self._store, campaign, self._shards.get(key, b""), wanted):
+            return found
+        [entries] = (await self._store.read(Span(key))).spans
+        self._shards.pop(key, None)
+        self._shards[key] = shard = decode(entries[0], bytes) if entries else b""
+        if len(self._shards) > SHARDS:
+            del self._shards[next(iter(self._shards))]
+        return await _fetch_by(self._store, campaign, shard, wanted)
 
 
 async def find_all_in_store(
@@ -133,6 +152,10 @@ async def find_all_in_store(
     shards = {entry.key: decode(entry, bytes) for entries in spans for entry in entries}
     for each in wanted:
         shard = shards.get(layout.index_shard(campaign, each.hash % SHARDS), b"")
-        pairs = np.frombuffer(shard, _WORD).reshape(-1, 2)
-        if line := await _fetch(store, campaign, pairs[pairs[:, 0] == each.hash, 1].tolist(), each):
+        if line := await _fetch_by(store, campaign, shard, each):
             yield each.stage, line
+
+
+async def _fetch_by(store: Store, campaign: str, shard: bytes, wanted: Wanted) -> bytes | None:
+    pairs = np.frombuffer(shard, _WORD).reshape(-1, 2)
+    return await _fetch(store, campaign, pairs[pairs[:, 0] == wanted.hash, 1].tolist(), wanted)

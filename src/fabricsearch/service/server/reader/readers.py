@@ -23,7 +23,7 @@ from fabricsearch.service.log.records import Control, Header, Inheritance, Progr
 from fabricsearch.service.log.segments import read_segments
 from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
-from fabricsearch.service.server.reader.index import Wanted, find_in_store
+from fabricsearch.service.server.reader.index import StoredIndexes, Wanted
 from fabricsearch.service.server.reader.past import Past
 from fabricsearch.service.server.reader.prefix import START, Prefix, check_same, with_cursor
 from fabricsearch.service.server.reader.tails import Tails
@@ -63,6 +63,7 @@ class Readers:
         self._inputs = WeakValueDictionary[str, Campaign]()
         """Those that `_parsed` still holds."""
         self._views = views
+        self._indexes = StoredIndexes(self._store)
         self._tails, self._past = Tails(self._store), Past(self._store)
         self._queued_since: dict[str, float] = {}
         """When this server first saw each so."""
@@ -343,18 +344,22 @@ class Readers:
     async def _find(self, campaign: str, wanted: Wanted) -> bytes | None:
         """A result never changes, so one that an index already leads to needs no refresh."""
         async with self._noting_damage(campaign):
-            if index := self._views.index_held(campaign):
+            view = self._views.held(campaign)
+            if view and wanted.among(view.tally.stages[wanted.stage].marked):
+                found = None  # Only a refresh shows that the campaign is still there.
+            elif index := self._views.index_held(campaign):
                 found = await index.find_known(wanted)
             else:
-                found = await find_in_store(self._store, campaign, wanted)
+                found = await self._indexes.find(campaign, wanted)
             return found or await self._find_afresh(campaign, wanted)
 
     async def _find_afresh(self, campaign: str, wanted: Wanted) -> bytes | None:
         view = await self._fresh_view(None, campaign)
-        if found := wanted.among(view.tally.stages[wanted.stage].kept()):
+        part = view.tally.stages[wanted.stage]
+        if found := wanted.among(part.marked) or wanted.among(part.kept()):
             return found
         if view.control.repacked:
-            if found := await find_in_store(self._store, view.campaign, wanted):
+            if found := await self._indexes.find(campaign, wanted):
                 return found
             await view.refresh()  # It may have been archived or deleted meanwhile.
         if not view.control.repacked:
