@@ -13,6 +13,7 @@ from highspy import Highs
 
 from fabricsearch.simulate.fine.routes.balancing import Demand, balance
 from fabricsearch.simulate.fine.routes.bundles import Bundles
+from fabricsearch.simulate.fine.routes.evenness import like_links
 from fabricsearch.simulate.fine.routes.paths import shortest_paths
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, network_of_edges
 from validation.fine.distances import distances
@@ -87,7 +88,8 @@ class Sprayed:
         """The same under weights that follow the loads."""
         links = np.arange(len(self.tail), dtype=np.int32)
         resources = links[None], np.full(len(links), 1 / GBPS), links, np.zeros((1, len(links)))
-        found = balance(self.paths, Demand(self.bundles, np.ones(1), *resources)).messages
+        demand = Demand(self.bundles, np.ones(1), *resources)
+        found = balance(self.paths, like_links(self.paths, self.failed), demand).messages
         return (
             np.bincount(found.resource, found.usage, len(links)) / GBPS if found else self.usual()
         )

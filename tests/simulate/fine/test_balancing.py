@@ -10,7 +10,7 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.routes import balancing
 from fabricsearch.simulate.fine.routes.balancing import Demand, balance
 from fabricsearch.simulate.fine.routes.bundles import Bundles
-from fabricsearch.simulate.fine.routes.evenness import is_even
+from fabricsearch.simulate.fine.routes.evenness import is_even, like_links
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.paths import shortest_paths
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
@@ -76,7 +76,8 @@ def stages_s(trunks, *sent, gpus_s=0.0):
     links = np.arange(len(paths.links.head), dtype=np.int32)
     own_s = np.hstack([np.zeros((2, len(links))), gpus_s * np.eye(2)])
     demand = Demand(bundles, np.ones(2), links[None], np.ones(len(links)), links, own_s)
-    found = balance(paths, demand).messages or sprayed_loads(paths, links[None], bundles)[0]
+    found = balance(paths, like_links(paths, NONE), demand).messages
+    found = found or sprayed_loads(paths, links[None], bundles)[0]
     alone = [own.max() for own in np.split(found.usage, found.first[1:2])]
     return *alone, np.bincount(found.resource, found.usage).max()
 

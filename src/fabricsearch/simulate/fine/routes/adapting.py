@@ -27,7 +27,7 @@ class Adapted(NamedTuple):
     sprayed: dict[int, tuple[Indices, Floats]]
     """Each one's resources that are links, and its messages on them."""
     taken: int
-    """Links, in finding those."""
+    """Steps of sweeps, in finding those."""
 
     def replace(self, usual: Uses, transfers: range) -> Uses:
         """The sprayed loads of some transfers, from their `usual` ones."""
@@ -59,7 +59,7 @@ def adapt(
         seconds_per_byte[fabric.first_own - 1] = 0
         sent = bundles_of(transfers), usual.message_bytes[transfers]
         demand = Demand(*sent, fabric.resource_of_link, seconds_per_byte, number, own_s)
-        found = balance(fabric.paths, demand, getting_on)
+        found = balance(fabric.paths, fabric.like, demand, getting_on)
         taken += found.taken
         for stage, transfer in enumerate(transfers):
             if found.messages:

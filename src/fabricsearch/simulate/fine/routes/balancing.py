@@ -10,21 +10,24 @@ one. journal/spraying-by-the-loads.md has the trials.
 
 import math
 from collections.abc import Callable
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.bundles import Bundles
-from fabricsearch.simulate.fine.routes.easing import Easing, no_easing, spray_eased
+from fabricsearch.simulate.fine.routes.easing import Easing, easing_of, spray_eased
+from fabricsearch.simulate.fine.routes.evenness import LikeLinks
 from fabricsearch.simulate.fine.routes.paths import Paths
-from fabricsearch.simulate.routing.keys import firsts_of, spelled_out
-from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.keys import firsts_of, numbered, spelled_out
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
-_FEWEST_SWEEPS, _MOST_SWEEPS, _MOST_TAKEN = 16, 256, 2_000_000
-"""Sweeps double from the first to the second, while in all they take at most so many links."""
+_FEWEST_SWEEPS, _MOST_SWEEPS, _MOST_TAKEN = 16, 256, 500_000
+"""Sweeps double from the first to the second, while in all they take at most so many steps."""
 _FIRST_GAP, _LAST_GAP = 0.35, 0.25
 """The first aim is this share below the best time. The last is the second over the sweeps."""
 _CLOSE, _EXACT = 0.002, 1e-8
@@ -32,7 +35,7 @@ _CLOSE, _EXACT = 0.002, 1e-8
 _SWEEPS_A_BOUND, _BUSIEST = 16, 0.001
 """Bounds are found after so many sweeps, from the limits within this share of a set's busiest."""
 _TAKEN_AT_ONCE = 20_000_000
-"""Sweeps that take more links in all are made a few at a time, with news in between."""
+"""Sweeps that take more steps in all are made a few at a time, with news in between."""
 _SHUT, _LEAST_EASE, _MOST_STEP = 1e-12, 1e-15, 4.0
 
 
@@ -59,7 +62,7 @@ class Balance(NamedTuple):
     messages: Uses | None
     """Of each stage on each link. None if the usual split is as good."""
     taken: int
-    """Links, in all sweeps."""
+    """Steps, in all sweeps."""
 
 
 class _Limits(NamedTuple):
@@ -69,23 +72,22 @@ class _Limits(NamedTuple):
     """Of each set."""
     seconds_per_byte: Floats
     own_s: Floats
-    met: Indices
-    """Indexed by a stage's use of a link: the limits that it meets, and NONE."""
+    met: NDArray[np.uint32]
+    """Two or four rows, by a stage's use of a sheaf: the limits that it meets. The last limit is
+    in no set, and stands for none."""
 
 
 class _Sweeper(NamedTuple):
-    paths: Paths
-    bundles: Bundles
+    easing: Easing
     message_bytes: Floats
     limits: _Limits
     uses: Uses
-    """The links of each stage, with their messages in the last sweep."""
+    """The sheaves of each stage, with their messages in the last sweep."""
     last_ease: Floats
     """Of each of those uses. A stage whose ease stays the same is not sprayed again."""
-    room: Easing
     ease: Floats
     load: Floats
-    """Both are by link, and hold nothing between sweeps."""
+    """Both are by sheaf, and hold nothing between sweeps."""
 
 
 class _State(NamedTuple):
@@ -105,46 +107,61 @@ class _State(NamedTuple):
     """The messages of the best sweep."""
 
 
-def balance(paths: Paths, demand: Demand, getting_on: Callable[[], None] = lambda: None) -> Balance:
+def balance(
+    paths: Paths, like: LikeLinks, demand: Demand, getting_on: Callable[[], None] = lambda: None
+) -> Balance:
     """No traffic is moved to get below the time that the GPUs' own resources need.
 
-    Long work calls `getting_on` often.
+    Like links must have like resources. Long work calls `getting_on` often.
     """
-    room, ease, bundles = no_easing(paths), np.ones(len(paths.links.head)), demand.bundles
-    links, loads, taken = [], [], 0
-    for stage in range(len(demand.message_bytes)):
-        load = np.zeros(len(ease))
-        taken += spray_eased(paths, bundles, stage, ease, room, load)
-        links.append(np.flatnonzero(load).astype(np.int32))
-        loads.append(load.take(links[-1]))
-    first = firsts_of(np.array([len(own) for own in links]))
-    best = Uses(first, np.concatenate(links), np.concatenate(loads))
-    limits, uses = _limits(demand, best), best._replace(usage=best.usage.copy())
-    scratch = np.ones(len(uses.usage)), room, ease, np.zeros(len(ease))
-    sweeper = _Sweeper(paths, bundles, demand.message_bytes, limits, uses, *scratch)
+    easing, ease = easing_of(paths, like, demand.bundles), np.ones(len(like.first) - 1)
+    loads = np.zeros((len(demand.message_bytes), len(ease)))
+    taken = sum(spray_eased(easing, stage, ease, load) for stage, load in enumerate(loads))
+    stages, sheaves = np.nonzero(loads)
+    first = np.searchsorted(stages, np.arange(len(loads) + 1)).astype(np.int32)
+    best = Uses(first, sheaves.astype(np.int32), loads[stages, sheaves])
+    del loads
+    limits, uses = _limits(_of_sheaves(demand, like), best), best._replace(usage=best.usage.copy())
+    scratch = np.ones(len(uses.usage)), ease, np.zeros(len(ease))
+    sweeper = _Sweeper(easing, demand.message_bytes, limits, uses, *scratch)
     own_s = np.append(demand.own_s.max(axis=1), _together(demand.own_s).max())
     has_gained, later = _improve(sweeper, own_s, taken, best.usage, getting_on)
-    return Balance(best if has_gained else None, taken + later)
+    return Balance(_on_links(best, like) if has_gained else None, taken + later)
+
+
+def _of_sheaves(demand: Demand, like: LikeLinks) -> Demand:
+    """The resources of each sheaf's first link stand for those of all."""
+    of_sheaf = demand.of_link.take(like.links.take(like.first[:-1]), axis=1)
+    seconds_per_byte = demand.seconds_per_byte.copy()
+    seconds_per_byte[of_sheaf[0]] /= np.diff(like.first)
+    return demand._replace(of_link=of_sheaf, seconds_per_byte=seconds_per_byte)
+
+
+def _on_links(uses: Uses, like: LikeLinks) -> Uses:
+    """Share each sheaf's messages between its links."""
+    size = np.diff(like.first).take(uses.resource)
+    use, place = spelled_out(size)
+    link = like.links.take(like.first.take(uses.resource).take(use) + place)
+    return Uses(firsts_of(size).take(uses.first), link, (uses.usage / size).take(use))
 
 
 def _improve(
     sweeper: _Sweeper, own_s: Floats, each: int, best: Floats, getting_on: Callable[[], None]
 ) -> tuple[bool, int]:
-    """Write the `best` sweep's messages. Returns whether that gained, and the links taken.
+    """Write the `best` sweep's messages. Returns whether that gained, and the steps taken.
 
-    A whole sweep takes so many.
+    A whole sweep takes so many. It gives up if half of the sweeps have gained nothing.
     """
     (sweeps, narrowing), (busy_s, least_s, usual) = _schedule(each), _start(sweeper, own_s)
     close, (ease, step) = _EXACT if sweeps == _MOST_SWEEPS else _CLOSE, np.ones((2, len(busy_s)))
     state = _State(narrowing, close, own_s, own_s.copy(), least_s, busy_s, ease, step, best)
     gap, lowest, taken, at_once = _FIRST_GAP, usual, 0, 1 + _TAKEN_AT_ONCE // (1 + each)
-    for start in range(0, sweeps, at_once):
+    for start, stop in pairwise(sorted({*range(0, sweeps, at_once), sweeps // 2, sweeps})):
         if at_once < sweeps:
             getting_on()
-        stop = min(sweeps, start + at_once)
         gap, lowest, more = _balance(sweeper, state, start, stop, gap, lowest)
         taken += more
-        if not gap:
+        if not gap or (2 * stop >= sweeps and lowest * (1 + _EXACT) >= usual):
             break
     return lowest * (1 + _EXACT) < usual, taken
 
@@ -156,17 +173,17 @@ def _together(own_s: Floats) -> Floats:
 
 def _limits(demand: Demand, uses: Uses) -> _Limits:
     stages, resources = len(demand.own_s), len(demand.number)
-    stage, resource = spelled_out(np.diff(uses.first))[0], demand.of_link[:, uses.resource].T
-    pairs, alone = np.unique(stage[:, None] * np.int64(resources) + resource, return_inverse=True)
-    of_stage, own = np.divmod(pairs, resources)
+    stage, resource = spelled_out(np.diff(uses.first))[0], demand.of_link.take(uses.resource, 1)
+    alone, example = numbered(np.repeat(stage, len(resource)), resource.T.ravel())
+    of_stage, own = stage.take(example // len(resource)), resource.T.ravel().take(example)
     is_shared = np.bincount(own, minlength=resources) > 1
-    shared = np.where(is_shared, len(pairs) + is_shared.cumsum() - 1, NONE)
     first = firsts_of(np.append(np.bincount(of_stage, minlength=stages), is_shared.sum()))
+    shared = np.where(is_shared, len(own) + is_shared.cumsum() - 1, first[-1])
     own_s = demand.own_s[of_stage, demand.number[own]]
     own_s = np.append(own_s, _together(demand.own_s)[demand.number[is_shared]])
     seconds_per_byte = np.append(demand.seconds_per_byte[own], demand.seconds_per_byte[is_shared])
-    met = np.hstack([alone.reshape(resource.shape), shared[resource]])
-    return _Limits(first, seconds_per_byte, own_s, np.ascontiguousarray(met, np.int32))
+    met = np.vstack([alone.reshape(-1, len(resource)).T, shared.take(resource)]).astype(np.uint32, "C")
+    return _Limits(first, np.append(seconds_per_byte, 0), np.append(own_s, 0), met)
 
 
 @kernel
@@ -181,7 +198,7 @@ def _start(sweeper: _Sweeper, own_s: Floats) -> tuple[Floats, Floats, float]:
 def _balance(
     sweeper: _Sweeper, state: _State, start: int, stop: int, gap: float, lowest: float
 ) -> tuple[float, float, int]:
-    """Make some sweeps. Returns the next gap or 0 at the end, the best merit, and links taken."""
+    """Make some sweeps. Returns the next gap or 0 at the end, the best merit, and steps taken."""
     narrowing, close, own_s, floor_s, least_s, busy_s, ease, step, best = state
     first, taken = sweeper.limits.first, 0
     for sweep in range(start, stop):
@@ -210,7 +227,7 @@ def _copy(values: Floats, out: Floats) -> None:
 
 
 def _schedule(taken: int) -> tuple[int, float]:
-    """How many sweeps of so many links to make, and the factor by which each narrows the gap."""
+    """How many sweeps of so many steps to make, and the factor by which each narrows the gap."""
     sweeps = _FEWEST_SWEEPS
     while sweeps < _MOST_SWEEPS and 2 * sweeps * taken <= _MOST_TAKEN:
         sweeps *= 2
@@ -224,8 +241,6 @@ def _schedule(taken: int) -> tuple[int, float]:
 def _steer(aim_s: float, busy_s: Floats, ease: Floats, step: Floats) -> None:
     """Each step also repeats the root of the one before, which spares about half the sweeps."""
     for limit in range(len(ease)):
-        if busy_s[limit] <= aim_s and ease[limit] == step[limit] == 1:
-            continue
         factor = aim_s / max(busy_s[limit], aim_s / _MOST_STEP) * math.sqrt(step[limit])
         eased = min(1.0, max(_LEAST_EASE, ease[limit] * factor))
         ease[limit], step[limit] = eased, eased / ease[limit]
@@ -233,11 +248,13 @@ def _steer(aim_s: float, busy_s: Floats, ease: Floats, step: Floats) -> None:
 
 @kernel
 def _times_s(first: Indices, busy_s: Floats, own_s: Floats) -> Floats:
-    """That of each set's busiest limit, or else of its GPUs."""
+    """That of each set's busiest limit, or else of its GPUs. Times sort as their bits do."""
     times_s = own_s.copy()
     for one in range(len(times_s)):
-        for limit in range(first[one], first[one + 1]):
-            times_s[one] = max(times_s[one], busy_s[limit])
+        bits = np.float64(own_s[one]).view(np.int64)
+        for limit in range(np.uint32(first[one]), np.uint32(first[one + 1])):
+            bits = max(bits, np.float64(busy_s[limit]).view(np.int64))
+        times_s[one] = np.int64(bits).view(np.float64)
     return times_s
 
 
@@ -252,21 +269,21 @@ def _merit(times_s: Floats) -> float:
 
 @kernel
 def _sweep(sweeper: _Sweeper, ease: Floats) -> int:
-    """Spray all stages' traffic under that ease of each limit, and count the links taken."""
-    paths, bundles, _, limits, (first, link, messages), last_ease, room, of_link, load = sweeper
+    """Spray all stages' traffic under that ease of each limit, and count the steps."""
+    easing, _, limits, (first, sheaf, messages), last_ease, of_sheaf, load = sweeper
     met, taken = limits.met, 0
     for stage in range(len(first) - 1):
-        has_changed = False
-        for use in range(first[stage], first[stage + 1]):
-            product = 1.0
-            for column in range(met.shape[1]):
-                product *= 1.0 if met[use, column] == NONE else ease[met[use, column]]
+        has_changed, uses = False, range(np.uint32(first[stage]), np.uint32(first[stage + 1]))
+        for use in uses:
+            product = ease[met[0, use]] * ease[met[1, use]]
+            if len(met) > 2:
+                product = product * ease[met[2, use]] * ease[met[3, use]]
             has_changed |= product != last_ease[use]
-            last_ease[use], of_link[link[use]] = product, max(_LEAST_EASE, product)
+            last_ease[use], of_sheaf[np.uint32(sheaf[use])] = product, max(_LEAST_EASE, product)
         if has_changed:
-            taken += spray_eased(paths, bundles, stage, of_link, room, load)
-            for use in range(first[stage], first[stage + 1]):
-                messages[use], load[link[use]] = load[link[use]], 0.0
+            taken += spray_eased(easing, stage, of_sheaf, load)
+            for use in uses:
+                messages[use], load[np.uint32(sheaf[use])] = load[np.uint32(sheaf[use])], 0.0
     return taken
 
 
@@ -275,10 +292,10 @@ def _busy_s(sweeper: _Sweeper) -> Floats:
     (first, _, messages), (_, seconds_per_byte, own_s, met) = sweeper.uses, sweeper.limits
     busy_s = own_s.copy()
     for stage, message_bytes in enumerate(sweeper.message_bytes):
-        for use in range(first[stage], first[stage + 1]):
-            for column in range(met.shape[1]):
-                limit = met[use, column]
-                if limit != NONE:
+        for limits in met:
+            for use in range(np.uint32(first[stage]), np.uint32(first[stage + 1])):
+                limit = limits[use]
+                if limit != len(busy_s) - 1:
                     busy_s[limit] += messages[use] * message_bytes * seconds_per_byte[limit]
     return busy_s
 
@@ -287,7 +304,7 @@ def _busy_s(sweeper: _Sweeper) -> Floats:
 def _raise_floors(sweeper: _Sweeper, busy_s: Floats, share: float, floor_s: Floats) -> int:
     """No split beats the mean time of a set's busiest limits when all that can avoids them.
 
-    One sweep serves all the stages alone, and another their shared set. Returns the links taken.
+    One sweep serves all the stages alone, and another their shared set. Returns the steps taken.
     """
     (first, seconds_per_byte, _, _), stages, taken = sweeper.limits, len(floor_s) - 1, 0
     times_s = _times_s(first, busy_s, floor_s)

@@ -6,6 +6,7 @@ import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, put, repeated
+from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.paths import Paths, onward, places_in
 from fabricsearch.simulate.fine.routes.ways import SIZE, TOTAL_GBPS
 from fabricsearch.simulate.routing.keys import Keys, mix, whole
@@ -68,6 +69,26 @@ def hold(paths: Paths, spray: Spray, source: int, target: int, lane: int, amount
         spray.first_at_length[length] = source
     spray.held[np.uint64(source * LANES + lane)] += amount
     return int(length)
+
+
+@inner_kernel
+def hold_for_twins(
+    paths: Paths, spray: Spray, bundles: Bundles, bundle: int, end: int
+) -> tuple[int, int, int]:
+    """Put the next bundles on their way, as long as their targets are twins and have lanes.
+
+    Returns the bundle after those, the lanes that are in use, and the length of the longest path.
+    """
+    row, farthest, lanes = paths.twins.row, whole(0), whole(0)
+    while True:
+        own, bundle = np.uint64(bundle), bundle + 1
+        source, target = bundles.source[own] + 0, bundles.target[own] + 0
+        amount = bundles.flows[own] * bundles.share[own]
+        farthest = max(farthest, hold(paths, spray, source, target, lanes, amount))
+        then = bundles.target[np.uint64(bundle)] if bundle < end else NONE
+        lanes += then != target
+        if then == NONE or lanes == LANES or row[np.uint32(then)] != row[np.uint32(target)]:
+            return bundle, lanes, farthest
 
 
 @inner_kernel

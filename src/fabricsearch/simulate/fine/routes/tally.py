@@ -21,6 +21,7 @@ from fabricsearch.simulate.fine.routes.spraying import (
     LANES,
     Spray,
     hold,
+    hold_for_twins,
     no_spray,
     spray_inward,
 )
@@ -122,21 +123,15 @@ def _spray_together(
 @kernel
 def _spray(counter: Counter, spray: Spray, bundles: Bundles, out: Uses) -> int:
     """All that a transfer sends to a few twins moves together."""
-    paths, row, taken = counter.paths, counter.paths.twins.row, 0
+    paths, taken = counter.paths, 0
     for transfer in range(len(bundles.first) - 1):
-        farthest, lane, end = whole(0), whole(0), bundles.first[transfer + 1]
-        for bundle in range(np.uint32(bundles.first[transfer]), np.uint32(end)):
-            source, target = bundles.source[bundle] + 0, bundles.target[bundle] + 0
-            amount = bundles.flows[bundle] * bundles.share[bundle]
-            farthest = max(farthest, hold(paths, spray, source, target, lane, amount))
-            then = bundles.target[bundle + 1] if bundle + 1 < end else NONE
-            lane += then != target
-            if then == NONE or lane == LANES or row[then] != row[target]:
-                steps = spray_inward(paths, spray, lane, farthest)
-                taken += steps
-                for step in range(steps):
-                    add_to_link(counter, np.uint32(spray.link[step]), spray.amount[step])
-                farthest, lane = whole(0), whole(0)
+        bundle, end = bundles.first[transfer] + 0, bundles.first[transfer + 1] + 0
+        while bundle < end:
+            bundle, lanes, farthest = hold_for_twins(paths, spray, bundles, bundle, end)
+            steps = spray_inward(paths, spray, lanes, farthest)
+            taken += steps
+            for step in range(steps):
+                add_to_link(counter, np.uint32(spray.link[step]), spray.amount[step])
         _list_busy(counter, transfer, out, True)
     return taken
 
