@@ -85,13 +85,16 @@ class Run:
         weight: float,
         effort: float = FULL,
         is_replayed: bool = True,
+        is_named: bool = True,
     ) -> None:
+        """The first seed's flows must be named if it is replayed, or held against one that is."""
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
         self._effort, self._choices = effort, choices(lengths, job.transfers, effort)
         self._doubt = self._unreplayed = 0.0
+        self._is_named = is_named
         self.check = 0.0
         """The first seed's time in a much closer replay over that in the usual one, or 0."""
-        self._first = first = Trial(lengths, job, first_seed, self._effort)
+        self._first = first = Trial(lengths, job, first_seed, effort, named=is_named)
         self.levels, self._seeds, self._spent_s = (Level(), Level(), Level()), 1, 0.0
         paced_s, self._wanted = first.paced_s(is_replayed), _seldom_sent(lengths, job)
         self.levels[PACED].add(paced_s, 0.0, first.work_s)
@@ -219,7 +222,7 @@ class Run:
         is_worth = work_s <= paced.work_s and gain * aim.worth_s >= allowed_s * allowed_s
         if is_worth and self._seeds == 1 and self._job.hashed_hops[self._wanted].any():
             self._sketch = _sketch_of(self._lengths, self._wanted, self._alone_s, self._latency_s)
-            paced.below_s[0] = self._sketched_s(self._first_seed, True)
+            paced.below_s[0] = self._sketched_s(self._first_seed, self._is_named)
 
     def _has_room(self, level: int, aim: Aim) -> bool:
         return self._seeds < MOST_SEEDS and self._spent_s + self.levels[level].work_s <= aim.most_s

@@ -20,7 +20,7 @@ from fabricsearch.simulate.fine.details import (
 from fabricsearch.simulate.fine.lengths import Lengths
 from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
 from fabricsearch.simulate.fine.plan import TaskGraph
-from fabricsearch.simulate.fine.replay.classes import hot_flows
+from fabricsearch.simulate.fine.replay.classes import Classifier, hot_flows
 from fabricsearch.simulate.fine.replay.events import Replayed, replay
 from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder, volumes_s, with_fullest
 from fabricsearch.simulate.fine.replay.pools import Flows, refined_pools
@@ -85,6 +85,7 @@ class Trial:
         self.reads_left = math.inf
         """A replay that would take more is given up."""
         self._pooled: tuple[Detail, Flows | None] | None = None
+        self._classifier: tuple[object, Classifier] | None = None
         self._spots, self._reads, self._head_start = 0, 0, 1.0
 
     def paced_s(self, peaks: bool = False) -> float:
@@ -169,7 +170,7 @@ class Trial:
         links, transfers = job.fabric.bytes_per_s[: job.fabric.first_own - 1], job.transfers
         flow_s = transfers.message_bytes / transfers.flows_per_pair / links[links > 0].min()
         (plan, least_s), added_s = self._lengths.halvings[-1], among * np.minimum(flow_s, alone_s)
-        lost_s = self.pacer.slowed(added_s).bound_s(plan) - self._bound_s(plan)
+        lost_s = self.pacer.bound_s(plan, added_s) - self._bound_s(plan)
         return lost_s * (self._lengths.least_s / least_s if repeats else 1)
 
     def likely_s(self, plan: TaskGraph, wanted: np.ndarray) -> float:
@@ -243,7 +244,10 @@ class Trial:
         if detail.follows == LOADS:
             return spots.usage
         self.work_s += _SORTING_S
-        flows = hot_flows(self._job, spots, self._seed, steps > 0, most_uses)
+        case = detail.least_peak, pooled, (steps > 0).tobytes()
+        if not self._classifier or self._classifier[0] != case:
+            self._classifier = case, Classifier(self._job, spots.of_resource, self._seed, steps > 0)
+        flows = self._classifier[1].flows(spots.usage, most_uses)
         if not flows or pooled:
             return flows
         if fits(flows):

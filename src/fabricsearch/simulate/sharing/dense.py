@@ -36,6 +36,7 @@ class Table(NamedTuple):
     """Indexed by variable and resource."""
     weight: Floats
     rising: Variables
+    stopped: Variables
     binding: NDArray[np.uint32]
     """Where each vector starts that has a resource which could fill."""
     state: Floats
@@ -50,6 +51,7 @@ def empty_table(weight: Floats) -> Table:
         usage=np.empty((len(weight), MOST_RESOURCES + DOUBLES)),
         weight=weight,
         rising=np.empty(len(weight), np.uint32),
+        stopped=np.empty(len(weight), np.uint32),
         binding=np.empty(vectors, np.uint32),
         state=np.empty((vectors, _LEVEL + DOUBLES)),
     )
@@ -76,7 +78,7 @@ def solve(table: Table, running: Variables, count: int, rates: Floats) -> None:
         next_level, full = _next_full(table, vectors)
         if next_level == np.inf:
             return
-        level, capped, kept = max(level, next_level), False, 0
+        level, capped, kept, stopped = max(level, next_level), False, 0, 0
         for place in range(count):
             capped |= table.weight[rising[place]] * level > 1 + TOLERANCE
         for place in range(count):
@@ -84,10 +86,12 @@ def solve(table: Table, running: Variables, count: int, rates: Floats) -> None:
             rate = table.weight[variable] * level
             if rate > 1 + TOLERANCE if capped else table.usage[variable, full] > 0:
                 rates[variable] = min(rate, 1.0)
-                _stop_rising(table, vectors, variable, rates[variable])
+                table.stopped[np.uint32(stopped)], stopped = variable, stopped + 1
             else:
                 rising[np.uint32(kept)], kept = variable, kept + 1
         count = kept
+        if kept:
+            vectors = _stop_rising(table, vectors, stopped, rates)
 
 
 @inner_kernel
@@ -132,11 +136,22 @@ def _next_full(table: Table, vectors: int) -> tuple[float, int]:
 
 
 @inner_kernel
-def _stop_rising(table: Table, vectors: int, variable: np.uint32, rate: float) -> None:
-    usages, weight = table.usage[variable], repeated(table.weight[variable])
+def _stop_rising(table: Table, vectors: int, stopped: int, rates: Floats) -> int:
+    """Take off the first so many `stopped` variables, and count the vectors that can still fill."""
+    zero, one, kept = repeated(0.0), repeated(1.0), 0
     for vector in range(vectors):
-        state, usage = table.state[vector], lanes_at(usages, table.binding[vector])
+        state, first = table.state[vector], table.binding[vector]
+        spare, total = lanes_at(state, _SPARE), lanes_at(state, _TOTAL_USAGE)
         rising = lanes_at(state, _RISING)
-        put(state, _SPARE, lanes_at(state, _SPARE) - repeated(rate) * usage)
-        put(state, _TOTAL_USAGE, lanes_at(state, _TOTAL_USAGE) - weight * usage)
-        put(state, _RISING, where(usage > repeated(0.0), rising - repeated(1.0), rising))
+        for place in range(stopped):
+            variable = table.stopped[place]
+            usage = lanes_at(table.usage[variable], first)
+            spare = spare - repeated(rates[variable]) * usage
+            total = total - repeated(table.weight[variable]) * usage
+            rising = where(usage > zero, rising - one, rising)
+        state, table.binding[np.uint32(kept)] = table.state[np.uint32(kept)], first
+        put(state, _SPARE, spare)
+        put(state, _TOTAL_USAGE, total)
+        put(state, _RISING, rising)
+        kept += (rising > zero) != 0
+    return kept

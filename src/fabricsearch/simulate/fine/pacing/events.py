@@ -1,6 +1,5 @@
 """The event loop in which all of a transfer's flows have one rate."""
 
-from copy import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -73,33 +72,41 @@ class Pacer:
 
     def pace(self, plan: TaskGraph, least_s: float, peaks: bool = False) -> Paced:
         """`least_s` is the step's time with no fabric."""
-        columns = self.contention.usage.shape[1] * peaks
-        latency_s = self.loads.latency_s
-        memory, found, ends = self._run(plan, latency_s, columns, least_s, self._checking)
-        peak = peak_loads(self.loads, self.contention, memory.peak) if peaks else np.empty(0)
-        return Paced(*found, peak, ends)
-
-    def bound_s(self, plan: TaskGraph) -> float:
-        """With no latency, and the fabric to itself for each transfer. No sharing beats this."""
-        return self._run(plan, np.zeros_like(self.loads.latency_s), 0, 1.0, 0.0)[1][0]
-
-    def slowed(self, added_s: Floats) -> "Pacer":
-        """For `bound_s` alone: the same, with a step of each transfer so much longer."""
-        slower = copy(self)
-        slower.contention = self.contention._replace(alone_s=self.contention.alone_s + added_s)
-        return slower
-
-    def _run(
-        self, plan: TaskGraph, latency_s: Floats, columns: int, least_s: float, checking: float
-    ) -> tuple[Memory, tuple[float, float, int], Floats]:
+        contention, latency_s = self.contention, self.loads.latency_s
         count, transfers = len(plan.size), len(latency_s)
         # Every sender weighs the same, so a weight is the pace at which each sends a byte a second.
-        memory = empty_memory(self.contention.alone_s / self.loads.sender_bytes, count, columns)
+        weight = contention.alone_s / self.loads.sender_bytes
+        memory = empty_memory(weight, count, contention.usage.shape[1] * peaks)
         active, task_of = np.empty((2, transfers), np.uint32)
         half_ready, left_s = np.zeros(count, np.bool_), np.empty(transfers)
         ends = np.zeros((count, 2))
         tasks = _Tasks(half_ready, first_timer(count), active, left_s, task_of, latency_s, ends)
-        return memory, _run(plan, tasks, self.contention, memory, least_s, checking), ends
+        found = _run(plan, tasks, contention, memory, least_s, self._checking)
+        peak = peak_loads(self.loads, contention, memory.peak) if peaks else np.empty(0)
+        return Paced(*found, peak, ends)
+
+    def bound_s(self, plan: TaskGraph, added_s: Floats | float = 0.0) -> float:
+        """With no latency, and the fabric to itself for each transfer. No sharing beats this.
+
+        A step of each transfer may be made so much longer.
+        """
+        return _longest_path_s(plan, self.contention.alone_s + added_s)
+
+
+@kernel
+def _longest_path_s(plan: TaskGraph, alone_s: Floats) -> float:
+    """Tasks come after those that they wait for, but for any that repeat beside the last one."""
+    begins_s, longest_s, end_s = np.zeros(len(plan.size)), 0.0, 0.0
+    for task in range(np.uint32(plan.last + 1 or len(plan.size))):
+        transfer, size = plan.transfer[task], plan.size[task]
+        if transfer != COMPUTE:
+            size *= plan.steps[task] * alone_s[np.uint32(transfer)]
+        end_s = begins_s[task] + size
+        longest_s = max(longest_s, end_s)
+        for place in followers_of(plan, np.uint32(task)):
+            follower = np.uint32(plan.followers[place])
+            begins_s[follower] = max(begins_s[follower], end_s)
+    return end_s if plan.last >= 0 else longest_s
 
 
 @kernel

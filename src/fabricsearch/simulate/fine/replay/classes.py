@@ -30,8 +30,9 @@ class Classifier:
         sampled: bool = True,
     ) -> None:
         fabric, self._seed, self._used, self._sampled = job.fabric, seed, used, sampled
-        self._where, self._spots = _map(fabric, spot), int(spot.max()) + 1
+        self._job, self._where, self._spots = job, _map(fabric, spot), int(spot.max()) + 1
         self._server_gpus = fabric.servers.ports.gpus_per_server
+        self._sorted: list[Classes] = []
 
     def classes(self, routed: RoutedBatch, most_uses: int) -> Classes | None:
         """None if a transfer of the batch would have over `most_uses` uses of spots."""
@@ -39,6 +40,19 @@ class Classifier:
         messages = messages_of(routed, self._server_gpus, flows, self._sampled)
         messages = messages._replace(copies=messages.copies * self._used[routed.batch.transfers])
         return sort_flows(routed, messages, self._where, self._spots, self._seed, most_uses)
+
+    def flows(self, usage: Floats, most_uses: int) -> Flows | None:
+        """The same for all batches, with the spots' true `usage` shared out.
+
+        Batches that fit are kept, so a further try with more room goes on where this one stopped.
+        """
+        if any(np.diff(one.uses.first.take(one.first)).max() > most_uses for one in self._sorted):
+            return None
+        for routed in self._job.batches(first=len(self._sorted)):
+            if not (classes := self.classes(routed, most_uses)):
+                return None
+            self._sorted.append(classes)
+        return _shared_out(self._sorted, usage * self._used[:, None], self._job)
 
 
 def hot_flows(
@@ -50,12 +64,7 @@ def hot_flows(
     sampled: bool = True,
 ) -> Flows | None:
     """None if one of the transfers that are `used` would have over `most_uses` uses of spots."""
-    classifier, found = Classifier(job, spots.of_resource, seed, used, sampled), []
-    for routed in job.batches():
-        found.append(classifier.classes(routed, most_uses))
-        if not found[-1]:
-            return None
-    return _shared_out([one for one in found if one], spots.usage * used[:, None], job)
+    return Classifier(job, spots.of_resource, seed, used, sampled).flows(spots.usage, most_uses)
 
 
 def _map(fabric: RoutedFabric, spot: Indices) -> Map:

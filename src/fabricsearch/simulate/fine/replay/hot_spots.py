@@ -54,14 +54,17 @@ class HotSpotFinder:
         spots = len(example) if pooled else self._members[hot].sum()
         if spots > min(most_spots, most_uses * len(self._loads.sender_bytes)):
             return None
+        weight = np.zeros(len(self._key), np.int32)
+        weight[hot[example]] = 1 if pooled else self._members[hot]
+        if _has_too_many(self._loads.busy_s, weight, most_uses):
+            return None
         pool_of = np.full(len(self._key), NONE, np.int32)
         pool_of[hot] = pool
         usage, of_resource = self._columns(hot[example]), pool_of.take(self._alike)
         if not pooled:
             each = np.flatnonzero(of_resource != NONE)
             usage, of_resource[each] = usage.take(of_resource[each], axis=1), np.arange(len(each))
-        fits = np.count_nonzero(usage, axis=1).max() <= most_uses
-        return HotSpots(of_resource, usage) if fits else None
+        return HotSpots(of_resource, usage)
 
     def peak_of_pool(self, peak: Floats, least_peak: float, rank: int) -> float:
         """The load from which at most `rank` pools are hot, or `least_peak` if that is more."""
@@ -118,6 +121,19 @@ def _add_volumes(busy_s: Uses, sent: Floats, volume_s: Floats) -> None:
     for transfer in range(len(sent)):
         for use in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
             volume_s[np.uint32(resource[use])] += seconds[use] * sent[transfer]
+
+
+@kernel
+def _has_too_many(busy_s: Uses, spots: Indices, most: int) -> bool:
+    """Whether any transfer uses more than `most`, if each resource stands for so many `spots`."""
+    first, resource, seconds = busy_s
+    for transfer in range(len(first) - 1):
+        total = 0
+        for use in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
+            total += spots[np.uint32(resource[use])] * (seconds[use] != 0)
+        if total > most:
+            return True
+    return False
 
 
 @kernel

@@ -10,12 +10,12 @@ from fabricsearch.simulate.fine.routes.blocks import block_between
 from fabricsearch.simulate.fine.routes.hashing import (
     NEXT_FLOW,
     Wave,
-    draw_links,
+    drawn_link,
     flow_name,
     move_on,
 )
 from fabricsearch.simulate.fine.routes.loads import RoutedBatch
-from fabricsearch.simulate.fine.routes.paths import Paths
+from fabricsearch.simulate.fine.routes.paths import Paths, onward
 from fabricsearch.simulate.fine.routes.resources import (
     HOST_IN,
     HOST_OUT,
@@ -25,7 +25,7 @@ from fabricsearch.simulate.fine.routes.resources import (
     SCALE_UP_OUT,
 )
 from fabricsearch.simulate.fine.routes.server_pairs import Routes
-from fabricsearch.simulate.routing.keys import ODD, whole
+from fabricsearch.simulate.routing.keys import ODD, mix, whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -161,22 +161,27 @@ def spell_legs(
 @inner_kernel
 def hash_legs(legs: Legs, count: int, where: Map, salt: np.uint64) -> int:
     """Add the steps between the leaves, if they are hashed. Returns the number of steps in all."""
-    wave, going, step = legs.wave, whole(0), whole(OWN_STEPS)
+    paths, wave, going, step = where.paths, legs.wave, whole(0), whole(OWN_STEPS)
+    bundle, slot, start = (whole(NONE), whole(NONE), 0.0), np.uint64(0), np.uint32(0)
     for leg in range(count if where.hashed else 0):
-        source, target, place = legs.source[leg], legs.target[leg], np.uint64(going)
-        if source != target:
-            wave.node[place], wave.leaf[place], wave.cargo[place] = source, target, leg
-            wave.name[place] = _next_name(legs.names, salt, source, target, legs.share[leg])
-            going += 1
+        source, target, place = legs.source[leg] + 0, legs.target[leg] + 0, np.uint64(going)
+        if source == target:
+            continue
+        if bundle != (source, target, legs.share[leg]):
+            bundle = source, target, legs.share[leg]
+            slot, start = _slot_of(legs.names, salt, *bundle), onward(paths, target, source)
+        name = legs.names[slot].next
+        wave.link[place] = drawn_link(paths, start, mix(name, source), paths.even)
+        wave.leaf[place], wave.cargo[place], wave.name[place] = target, leg, name
+        legs.names[slot].next, going = name + NEXT_FLOW, going + 1
     while going:
-        draw_links(where.paths, wave, going)
         for side in range(len(where.of_link)):
             row = np.uint64(step + side)
             for leg in range(count):
                 legs.spots[row, leg] = NONE
             for flow in range(going):
                 legs.spots[row, np.uint32(wave.cargo[flow])] = where.of_link[side, wave.link[flow]]
-        going, step = move_on(where.paths, wave, going), step + len(where.of_link)
+        going, step = move_on(paths, wave, going, paths.even), step + len(where.of_link)
     return step
 
 
@@ -189,7 +194,7 @@ def quick_key(value: np.uint64) -> np.uint64:
 
 
 @inner_kernel
-def _next_name(
+def _slot_of(
     names: np.ndarray, salt: np.uint64, source: int, target: int, share: float
 ) -> np.uint64:
     bundle = quick_key(np.uint64(target << 32 | source)) + np.uint64(share * 2**40)
@@ -198,6 +203,6 @@ def _next_name(
     while names[slot].salt == salt and names[slot].bundle != bundle:
         slot = (slot + np.uint64(1)) & mask
     entry = names[slot]
-    name = entry.next if entry.salt == salt else flow_name(salt, source, target, share)
-    entry.salt, entry.bundle, entry.next = salt, bundle, name + np.uint64(NEXT_FLOW)
-    return np.uint64(name)
+    if entry.salt != salt:
+        entry.salt, entry.bundle, entry.next = salt, bundle, flow_name(salt, source, target, share)
+    return np.uint64(slot)

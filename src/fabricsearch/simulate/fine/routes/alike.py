@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import kernel
-from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers, add_rows
+from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers, OwnResources, add_rows
 from fabricsearch.simulate.routing.keys import (
     Keys,
     firsts_of,
@@ -33,31 +32,36 @@ class Alike(NamedTuple):
     """Each transfer's messages on those numbers. They add up."""
 
 
-def alike_on_servers(
-    parts: Sequence[OnServers], bytes_per_s: Floats, apart: NDArray[np.bool_], transfers: int
-) -> Alike:
-    """Of the GPUs' own resources, indexed by server. None that is to stay `apart` is merged."""
+def alike_on_servers(parts: Sequence[OnServers], own: OwnResources, transfers: int) -> Alike:
+    """Of the GPUs' own resources, indexed by server."""
     starts = firsts_of(np.array([len(part.loads) for part in parts]))
     shifted = (part._replace(row=part.row + at) for part, at in zip(parts, starts, strict=False))
     transfer, server, row, loads = map(np.concatenate, zip(*shifted, strict=True))
-    speeds, factor = bytes_per_s.astype(np.uint64), scrambled(np.arange(transfers)) | np.uint64(1)
-    width, keys = speeds.shape[1], row_keys(speeds)
-    np.add.at(keys, server, factor.take(transfer) * scrambled(row_keys(loads)).take(row))
-    kind, servers = numbered(keys, np.where(apart.any(axis=1), np.arange(len(keys)), NONE))
-    own = np.flatnonzero(servers.take(kind).take(server) == server)
-    first, order = group_by(transfer.take(own), transfers)
-    transfer, server, row = (column.take(own.take(order)) for column in (transfer, server, row))
-    keys = scrambled(np.arange(len(servers) * width)).reshape(-1, width) * apart[servers]
+    width, factor = own.keys.shape[1], scrambled(np.arange(transfers)) | np.uint64(1)
+    entries, keys = OnServers(transfer, server, row, loads), own.server_keys.copy()
+    _add_keys(entries, factor, scrambled(row_keys(loads)), keys)
+    kind, servers = numbered(keys)
+    kept = np.flatnonzero((servers.take(kind) == np.arange(len(kind))).take(server))
+    first, order = group_by(transfer.take(kept), transfers)
+    transfer, server, row = (column.take(kept.take(order)) for column in (transfer, server, row))
+    keys = own.keys.take(servers, axis=0)
     add_rows(keys, kind.take(server), scrambled(loads) * (loads > 0), row, factor.take(transfer))
-    number, place = numbered(keys.ravel(), speeds[servers].ravel())
+    number, place = numbered(keys.ravel())
     number = number.reshape(-1, width).take(kind, axis=0).ravel()
     example = servers[place // width] * width + place % width
-    resource = np.full(speeds.shape, NONE, np.int32)
+    resource = np.full(own.keys.shape, NONE, np.int32)
     resource.flat[example] = np.arange(len(example))
-    most = np.bincount(example // width, minlength=len(speeds)).take(server).sum() + 1
+    most = np.bincount(example // width, minlength=len(kind)).take(server).sum() + 1
     found = Uses(np.zeros(transfers + 1, np.int32), np.empty(most, np.int32), np.empty(most))
     _list_loads(first, server, row, loads / MESSAGE, resource, found)
     return Alike(number, example, found.used(transfers))
+
+
+@kernel
+def _add_keys(entries: OnServers, of_transfer: Keys, of_row: Keys, of_server: Keys) -> None:
+    for entry in range(len(entries.row)):
+        key = of_transfer[np.uint32(entries.transfer[entry])]
+        of_server[np.uint32(entries.server[entry])] += key * of_row[np.uint32(entries.row[entry])]
 
 
 @kernel

@@ -182,7 +182,9 @@ def _limits(demand: Demand, uses: Uses) -> _Limits:
     own_s = demand.own_s[of_stage, demand.number[own]]
     own_s = np.append(own_s, _together(demand.own_s)[demand.number[is_shared]])
     seconds_per_byte = np.append(demand.seconds_per_byte[own], demand.seconds_per_byte[is_shared])
-    met = np.vstack([alone.reshape(-1, len(resource)).T, shared.take(resource)]).astype(np.uint32, "C")
+    met = np.vstack([alone.reshape(-1, len(resource)).T, shared.take(resource)]).astype(
+        np.uint32, "C"
+    )
     return _Limits(first, np.append(seconds_per_byte, 0), np.append(own_s, 0), met)
 
 

@@ -27,6 +27,7 @@ from fabricsearch.simulate.fine.routes.spraying import (
     no_spray,
     weigh,
 )
+from fabricsearch.simulate.routing.keys import whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -85,7 +86,7 @@ def spray_eased(easing: Easing, group: int, ease: Floats, load: Floats) -> int:
             easing.spray.held[place] += bundles.flows[one] * bundles.share[one]
         _ease_outward(easing, trip, ease)
         _send_inward(easing, trip, ease, load)
-        bundle, taken = np.int64(trip.end_bundle), taken + np.int64(trip.end - trip.first)
+        bundle, taken = whole(trip.end_bundle), taken + whole(trip.end - trip.first)
     return taken
 
 
@@ -136,13 +137,13 @@ def _ease_outward(easing: Easing, trip: Any, ease: Floats) -> None:
     for place in range(trip.last_hops, trip.end):
         step = steps[place]
         alone = (alone if step.tail == tail else 0.0) + step.share * ease[step.sheaf]
-        onward_ease[step.tail], tail = alone, np.int64(step.tail)
+        onward_ease[step.tail], tail = alone, whole(step.tail)
     total, tail = repeated(0.0), NONE
     for back in range(np.int64(trip.last_hops) - 1, np.int64(trip.first) - 1, -1):
         step = steps[np.uint64(back)]
         ahead = lanes_at(onward_ease, step.head) + repeated(_TINY)
         total = total if step.tail == tail else repeated(0.0)
-        total, tail = total + ahead * repeated(step.share * ease[step.sheaf]), np.int64(step.tail)
+        total, tail = total + ahead * repeated(step.share * ease[step.sheaf]), whole(step.tail)
         put(onward_ease, tail, total)
 
 
@@ -153,7 +154,7 @@ def _send_inward(easing: Easing, trip: Any, ease: Floats, load: Floats) -> None:
     for place in range(trip.first, trip.last_hops):
         step = steps[place]
         if step.tail != tail:
-            tail = np.int64(step.tail)
+            tail = whole(step.tail)
             each = lanes_at(held, tail) / lanes_at(onward_ease, tail)
             put(held, tail, repeated(0.0))
         ahead = lanes_at(onward_ease, step.head) + repeated(_TINY)
@@ -163,6 +164,6 @@ def _send_inward(easing: Easing, trip: Any, ease: Floats, load: Floats) -> None:
     for place in range(trip.last_hops, trip.end):
         step = steps[place]
         if step.tail != tail:
-            tail = np.int64(step.tail)
+            tail = whole(step.tail)
             alone, held[step.tail] = held[step.tail] / onward_ease[step.tail], 0.0
         load[step.sheaf] += alone * (step.share * ease[step.sheaf])

@@ -6,8 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.simulate.routing.keys import firsts_of, numbered, row_keys, spelled_out
-from fabricsearch.simulate.routing.network import NONE, Indices, group_by
+from fabricsearch.kernels.jit import kernel
+from fabricsearch.simulate.routing.keys import ODD, Keys, firsts_of, numbered
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.job import Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
@@ -89,18 +90,43 @@ def _batch(transfers: Sequence[Traffic], numbers: range, size: int, sent: Transp
     own = [transfers[number] for number in numbers]
     gpus = np.stack([np.concatenate([traffic[side] for traffic in own]) for side in range(2)])
     rows = [len(traffic.senders) for traffic in own]
-    width, transfer = gpus.shape[2], spelled_out(np.array(rows))[0]
-    row = np.arange(len(transfer), dtype=np.int32).repeat(width)
-    server, gpu = np.divmod(gpus.reshape(2, -1), np.int32(size))
-    run, example = numbered(row if width > 1 else transfer, *server)
-    groups, place = group_by(run, len(example)), np.empty_like(run)
-    place[groups.members] = spelled_out(np.diff(groups.first))[1]
-    members = np.full((2 * len(example), place.max(initial=0) + 1), NONE, np.int32)
-    members[run, place], members[len(example) + run, place] = gpu
-    team, first = numbered(row_keys(members))
-    members, shape = members[first], gpus.shape[1:]
-    runs = Runs(transfer[row[example]], row[example], server.take(example, 1), team.reshape(2, -1))
-    sizes = (members != NONE).sum(axis=1, dtype=np.int32)
-    places = run.reshape(shape), place.reshape(shape).astype(np.int16)
+    width, transfer = gpus.shape[2], np.arange(len(own), dtype=np.int32).repeat(rows)
+    group = np.arange(len(transfer), dtype=np.int32).repeat(width) if width > 1 else transfer
+    server = gpus.reshape(2, -1) // np.int32(size)
+    gpu = gpus.reshape(2, -1) - server * np.int32(size)
+    run, example = numbered(group, *server)
+    place, counts, keys = _place_in_runs(run, len(example), gpu)
+    team, first = numbered(keys.ravel())
+    sizes = np.tile(counts, 2).take(first)
+    members = np.full((len(first), counts.max(initial=1)), NONE, np.int32)
+    _list_members(run, place, gpu, team.reshape(2, -1), members)
+    row, shape = example // np.int32(width), gpus.shape[1:]
+    runs = Runs(transfer.take(row), row, server.take(example, 1), team.reshape(2, -1))
+    places = run.reshape(shape), place.reshape(shape)
     how = (sent.all_to_all_flows, sent.relays) if width > 1 else (sent.flows, False)
     return Batch(numbers, firsts_of(np.array(rows)), *places, runs, members, sizes, *how)
+
+
+@kernel
+def _place_in_runs(
+    run: Indices, runs: int, gpu: Indices
+) -> tuple[NDArray[np.int16], Indices, Keys]:
+    """Each sender's place, each run's size, and by side and run a key for its GPUs in order."""
+    place, counts = np.empty(len(run), np.int16), np.zeros(runs, np.int32)
+    keys = np.zeros((2, runs), np.uint64)
+    for sender in range(len(run)):
+        own = np.uint32(run[sender])
+        place[sender], counts[own] = counts[own], counts[own] + 1
+        for side in range(2):
+            keys[side, own] = keys[side, own] * ODD + np.uint64(gpu[side, sender] + 1)
+    return place, counts, keys
+
+
+@kernel
+def _list_members(
+    run: Indices, place: NDArray[np.int16], gpu: Indices, team: Indices, members: Indices
+) -> None:
+    for side in range(2):
+        for sender in range(len(run)):
+            own = np.uint32(team[side, np.uint32(run[sender])])
+            members[own, np.uint32(place[sender])] = gpu[side, sender]

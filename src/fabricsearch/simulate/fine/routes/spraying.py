@@ -14,7 +14,7 @@ from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 LANES = DOUBLES
-_TARGETS_AT_ONCE, UNCHAINED = 256, -2
+_ROWS_AT_ONCE, _BETWEEN_TWINS, UNCHAINED = 256, 2, -2
 _KEYED_PARTS = 999_999_937
 """Shares that agree to one part in so many have the same key."""
 
@@ -184,38 +184,60 @@ def spray_keys(paths: Paths, marks: Keys) -> Indices:
 
     The key is 0 if it meets none.
     """
-    leaves, nodes = len(paths.distance), paths.to_row.shape[1]
-    keys, key = np.empty((leaves, leaves), np.int32), np.empty(nodes, np.uint64)
-    weight = np.empty(len(marks))
-    for first in range(0, leaves, _TARGETS_AT_ONCE):
-        rows = paths.twins.row[first : first + _TARGETS_AT_ONCE]
-        nearest = np.argsort(paths.to_row[rows], kind="stable")
-        _spray_keys(paths, marks, first, nearest, key, weight, keys)
+    twins, leaves = paths.twins, len(paths.distance)
+    keys, in_rows = np.empty((leaves, leaves), np.int32), np.argsort(twins.place).astype(np.int32)
+    room = np.empty((paths.to_row.shape[1], LANES), np.uint64), np.empty(len(marks))
+    for first in range(0, len(twins.first), _ROWS_AT_ONCE):
+        nearest = np.argsort(paths.to_row[first : first + _ROWS_AT_ONCE], kind="stable")
+        _key_rows(paths, marks, in_rows, first, nearest, *room, keys)
     return keys
 
 
 @kernel
-def _spray_keys(
+def _key_rows(
     paths: Paths,
     marks: Keys,
+    in_rows: Indices,
     first: int,
     nearest: np.ndarray,
     key: Keys,
     weight: Floats,
     out: Indices,
 ) -> None:
-    head, sets = paths.links.head, paths.ways.sets
-    for target in range(first, first + len(nearest)):
-        key[target], away = 0, paths.to_row[paths.twins.row[target]]
-        for place in range(1, len(key) + 1):  # The first twin comes last, as a sender.
-            node, total = nearest[target - first, place if place < len(key) else 0], np.uint64(0)
-            start = onward(paths, target, node)
-            if node != target and sets[start + SIZE]:
-                length = away[node] or away[target]
-                parts = _KEYED_PARTS / weigh(paths, target, node, length, weight)
-                for index, choice in enumerate(places_in(sets, start)):
-                    link, share = np.uint32(sets[choice]), np.uint64(weight[index] * parts + 0.5)
-                    total += (marks[link] + key[np.uint32(head[link])]) * share
-            key[node] = mix(total, 0) if total else total
-        for source in range(len(out)):
-            out[target, source] = key[source] >> np.uint64(32)
+    """Each row of `nearest` has the nodes in order of their distance. Twins share a pass."""
+    for row in range(first, first + len(nearest)):
+        start, order = paths.twins.place[paths.twins.first[row]], nearest[row - first]
+        for at in range(start, start + paths.twins.size[row], LANES):
+            targets = in_rows[at : min(at + LANES, start + paths.twins.size[row])]
+            for place in range(1, len(key) + 1):  # The first twin comes last, as a sender.
+                node = order[place if place < len(key) else 0]
+                _key_node(paths, marks, targets, node, key, weight)
+            for lane, target in enumerate(targets):
+                for source in range(len(out)):
+                    out[target, source] = key[source, lane] >> np.uint64(32)
+                out[target, target] = 0
+
+
+@inner_kernel
+def _key_node(
+    paths: Paths, marks: Keys, targets: Indices, node: int, key: Keys, weight: Floats
+) -> None:
+    """The paths to twins differ only in their last links."""
+    head, sets, own = paths.links.head, paths.ways.sets, key[node]
+    length = paths.to_row[paths.twins.row[targets[0]], node] or _BETWEEN_TWINS
+    for lane in range(LANES):
+        own[lane] = 0
+    for lane in range(len(targets) if length == 1 else 1):
+        start = onward(paths, targets[lane] + 0, node)
+        if not sets[start + SIZE]:
+            return
+        parts = _KEYED_PARTS / weigh(paths, targets[lane] + 0, node, length, weight)
+        for index, choice in enumerate(places_in(sets, start)):
+            link, share = np.uint32(sets[choice]), np.uint64(weight[index] * parts + 0.5)
+            if length == 1:
+                own[lane] += marks[link] * share
+                continue
+            for each in range(LANES):
+                own[each] += (marks[link] + key[np.uint32(head[link]), each]) * share
+    for lane in range(len(targets)):
+        own[lane] = mix(own[lane], 0) if own[lane] else own[lane]

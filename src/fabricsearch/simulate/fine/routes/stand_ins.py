@@ -56,8 +56,9 @@ def split_bundles(legs: Bundles, paths: Paths, hops: Indices, flows_per_pair: in
         if flows >= 2 * hashed and most_sprayed_links(paths, legs.target[own]) <= spared:
             thinning[transfer] = flows // hashed
     copies = np.where(thinning > 1, 1, flows_per_pair).astype(np.int32)
-    if thinning.max() == flows_per_pair == 1:
-        return Split(legs, nothing, copies)
+    if thinning.max() == 1:
+        flows, share = legs.flows * np.int32(flows_per_pair), legs.share / flows_per_pair
+        return Split(legs._replace(flows=flows, share=share), nothing, copies)
     out = no_bundles(len(hops), 2 * len(legs.flows))
     stand_in(legs, flows_per_pair, thinning, out)
     return Split(out.used(), legs.used(), copies)
