@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fabricsearch.simulate.fine.routes.alike import alike_on_servers
-from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers
+from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers, own_resources
 
 SERVERS, OWN, TRANSFERS = 12, 6, 3
 
@@ -20,7 +20,7 @@ def test_resources_share_a_number_just_when_they_have_the_same_speed_and_loads(s
         parts.append(OnServers(np.full_like(row, transfer), server, row, loads * MESSAGE))
         messages[transfer, server] = loads[row]
     apart = random.random(speeds.shape) < share_apart
-    found = alike_on_servers(parts[::-1], speeds, apart, TRANSFERS)
+    found = alike_on_servers(parts[::-1], own_resources(speeds, apart), TRANSFERS)
     messages = messages.reshape(TRANSFERS, -1)
 
     numbers, columns = {}, enumerate(zip(speeds.ravel(), *messages, strict=True))
