@@ -25,4 +25,4 @@ The other three were of the limit: its rounding, the scores that it makes stale,
 
 ## What it costs
 
-Each cap that binds still costs a new quote's time and room. The copy does not search, so a wiring that is good only under the cap, and that the campaign never tried, is not found.
+Each cap that binds still costs a new quote's time and room. The copy does not search, so a wiring that is good only under the cap, and that the campaign never tried, [is not found](bugs/capped-copy-does-not-search.md).

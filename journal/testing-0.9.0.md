@@ -23,31 +23,24 @@ Nine models that wrote none of the code tried to make the real programs lose dat
 
 ## Leads, worst first
 
-Each was seen once or only read, and has no test.
-
-**Answers**
+Each was seen once or only read, and has no test. Those that proved real and were fixed have pages under [bugs](README.md#bugs-of-090).
 
 - An outage and the cable list without that spine differed by 45 and 48% in the screen, on two uneven wirings with two ports a GPU. The list's ports are probably numbered anew.
-- `explain KEY` went by the screen for 1 of 62 wirings that had final scores. The JSON of `score` and `evaluate` seems not to say that an order has failed.
-- A `score` that is interrupted before its order may leave a floor on a finished front. A wiring that is named just before `done` lands may lack its final score.
 - A search for an order that spends its work and finds none is saved as failed, which is no proof. The pricing of phases may plan moves that no order can house.
-- With hexadecimal names of hosts, `import` ranked them wrongly and did not ask. `gpuN` beside `ethN` got a wrong proposal, which the counts refused.
-- `model: {config: …, layers: 120}` keeps the file's `moe_layers`. `site_starts: [8,192]` escapes the check on thousands.
-- A 0.8.0 campaign that settled, was extended and was cancelled may read `settled` after the upgrade. A future of 0.8.0 tells its name in a report without prices.
 
-**Data and tokens**
+## Leads that were read and left
 
-- A revocation that dies between deleting a team's token and its second sweep may leave a viewer that was made in that moment.
-- After an error in weighing contenders, archiving at once could lose them. A worker's result with an unknown offer may fail every later breeder.
-- A bad record of names or of a what-if on a lone node gives 500, while the status says nothing.
-- A rewriting of a run's files that is killed, and then meets a full disk, leaves the folder unreadable until there is room.
+None was reproduced. By reading, none loses a result or gives a wrong answer.
 
-**Stops and advice**
-
-- A timed campaign that was finished early, with its minutes used up, takes `extend` and screens nothing until the budget passes its earlier one. So does a capped copy. The command does not say so.
-- `max_minutes` runs on while there is no quorum or the store is full.
-- `pg_restore --clean` of a 0.8.0 dump over an upgraded database leaves a server retrying its migration. That statement also has no limit on its time.
-- If a waiting quote's parent is deleted, `--from` tries none of its front, and says that it starts from it.
-- A dead server's backlog stays in the metric for 300 s. `POST question` breaks its stream with no reason if a child process dies.
-- An export takes a chassis number such as `Ethernet101/1/1` for an absent port, and passes `et-0/0/32` on 32 ports.
-- A capped question names a limit of 300,000.5 for `--max-order 300000`. Exporting a vendor's file prints the note about swaps twice.
+| Lead | Why it stays |
+| --- | --- |
+| A `score` that is interrupted before its order leaves a floor on a finished front. | The front marks it as a floor, and no question is settled until it is ordered. |
+| A wiring that is named just before `done` lands may lack its final score. | It is then as if named just after. A standing weighs the proposals, so its question scores what it needs. |
+| After an error in weighing contenders, archiving keeps none. | The archive's file has every result, and the service's pick then says to ask that. |
+| A bad record of names on a lone node gives 500, while the status says nothing. | The error names the damage. A pick without the names might recommend an unchecked list. |
+| A rewriting of a run's files that is killed, and then meets a full disk, leaves the folder unreadable until there is room. | Its files may be of two states. The next command with room finishes them. |
+| `max_minutes` runs on while there is no quorum or the store is full. | It is a limit on elapsed time, and the verdict judges what was searched. |
+| The migration on PostgreSQL has no limit on its time. | It waits for dumps on purpose, and logs that. |
+| A dead server's backlog stays in the metric for 300 s. | A pool is too large for so long, and never too small. |
+| `POST question` breaks its stream with no reason if a child process dies. | Clients repeat a broken stream, and the repeat carries on. A `problem` would end the question. |
+| A capped question names a limit of 300,000.5 for `--max-order 300000`. | That is the limit which was applied, since a figure admits all that is shown as it. |

@@ -23,3 +23,15 @@ Scoring the decisive results again before `done` was tried: for 3,000 evaluation
 That catches a faulty machine, but not a liar, who may be asked both times, and whose falsely bad scores never become decisive. Only the buyer's own machine is outside the token's reach, and that is `audit --rescore`.
 
 Tests: `tests/service/core/test_workers_rights.py` and `tests/cli/test_rescore.py`.
+
+## Saving only what was leased
+
+This was weighed again for 0.9.0, by reading the protocol. Nothing was built.
+
+| Design | Why it does not close the bug |
+| --- | --- |
+| The breeder signs each lease, and a partition checks the signature | A lease names a design. Its key is known only once a worker has built it, and servers do not build. So one lease would vouch for any key. |
+| The same, with each lease spent once | A key's partition depends on the key, so no one partition sees all the uses of a lease. Each result would wait for its breeder, and none could be saved while that is down. |
+| A partition takes a result only from the holder of its claim | Any worker gets a claim by asking. Claims are also lost with their partition, so finished work would be thrown away after each failover. |
+
+What such a result could do to others has been narrowed instead: one under an unknown offer [no longer fails its campaign](unknown-offer-fails-a-campaign.md).

@@ -62,3 +62,18 @@ def test_a_database_is_upgraded_once_its_servers_have_gone(command, database, tm
     rows("DROP PUBLICATION everything")
     assert schema_of(database) == todays
     assert back_up() == 0
+
+
+def test_a_dump_of_0_8_0_that_is_restored_over_today_s_tables_is_upgraded(database, tmp_path):
+    database.create_schema()
+    todays, release = schema_of(database), DATABASES / "0.8.0"
+    with pytest.raises(AssertionError, match="errors ignored on restore"):
+        as_admin(database, "pg_restore", "--clean", shutil.copy(release / "dump", database.folder))
+    expected = json.loads(gzip.decompress((release / "read.json.gz").read_bytes()))
+    [address] = new_addresses(1)
+    with contextlib.closing(Programs(tmp_path / "log")) as programs:
+        programs.start("server", "--store", database.url, "--address", address)
+        with Client([f"http://{address}"], expected["token"], patience_s=120) as client:
+            found = contents(client)
+    assert without_new_fields(found, expected["contents"]) == expected["contents"]
+    assert schema_of(database) == todays

@@ -1,5 +1,7 @@
 """Hosts whose ports have other names, and answers about ports that are not the hosts'."""
 
+import re
+
 import pytest
 
 from fabricsearch.importing.mapping import as_yaml
@@ -98,3 +100,11 @@ def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first):
     hosts = [name.format(first + n) for n in range(12)]
     data = sheet(renamed(lambda n: hosts[n - 1]))
     assert built(design_of(data, confirmed(data))) == MEANT
+
+
+def test_no_second_plane_is_left_out_for_naming_no_gpu():
+    rows = [
+        [a, re.sub("gpu(.)p1", r"eth\1", p), *far] for a, p, *far in two_planes("gpu{0}p{1}", [])
+    ]
+    questions = draft(sheet(rows), question=TWO_PORTS).questions
+    assert [each.answer for each in questions if each.key == "nics"] == [[]]

@@ -113,7 +113,7 @@ def likely_nics(
         reading.settle("nics", _entries(nics))
         return nics, []
     if is_by_name := all(nics):
-        is_decided = True
+        is_decided = not _may_be_the_fabric_s(hosts, named, size)
     else:
         nics, is_decided = _paired(hosts, plugs, ports, size)
         is_decided &= all(named.get(port, at) == at for at in range(size) for port in nics[at])
@@ -144,6 +144,14 @@ def _named_gpus(ports: list[str], size: int) -> dict[str, int]:
     said = {port: int(gpu[1]) for port in ports if (gpu := GPU.search(port))}
     first = int(size in said.values())
     return {port: gpu - first for port, gpu in said.items()}
+
+
+def _may_be_the_fabric_s(hosts: Plugs, named: dict[str, int], size: int) -> bool:
+    """Whether ports that name no GPU are cabled as those that do, and are as many for each GPU."""
+    kinds = {port: (family(to), gbps) for own in hosts.values() for port, (to, gbps) in own.items()}
+    usual = {kinds[port] for port in named}
+    alike = sum(kind in usual for port, kind in kinds.items() if port not in named)
+    return alike > 0 and not alike % size
 
 
 def _are_alike(hosts: Plugs, ports: int, size: int) -> bool:

@@ -29,6 +29,11 @@ from fabricsearch.report.rivals import beating
 from fabricsearch.simulate.survival import fails_over, survives_dead_switch, why_ports_stop
 from fabricsearch.simulate.workload.memory import memory_notes
 
+_SEARCH_UNDER_THE_CAP = (
+    "Only the wirings that the campaign had found were tried under the cap. To search for others,"
+    " state it under `limits` in the campaign's file, and start that `--from` this campaign."
+)
+
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
     """The pick and those to hold it against, by the most precise scores that can decide it."""
@@ -89,11 +94,13 @@ def screened_note(overview: Overview, point: Point) -> str:
 def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
     """What every view of a campaign opens with."""
     if not (rows := pick_rows(overview, filters)):
-        reason = "Nothing passes the filters." if overview.front.members else "The front is empty."
+        has_wirings = (overview.uncapped or overview).front.members
+        reason = "Nothing passes the filters." if has_wirings else "The front is empty."
         return Section(
             "No recommendation",
             [
                 reason,
+                *[_SEARCH_UNDER_THE_CAP] * overview.is_capped_copy,
                 *_undone_by_orders(overview, filters),
                 *_unweighed(overview, filters),
                 *provisional_notes(overview, filters),

@@ -14,6 +14,8 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.common.errors import NoWorker
 from fabricsearch.service.log.layout import BREEDERS
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Ask,
@@ -32,6 +34,7 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Guard, Transaction, prefix
+from tests.search.test_offers import with_offers
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.test_full_store import CROWDED, EMPTY
 from tests.service.core.worlds import simulated
@@ -263,3 +266,19 @@ async def test_an_evaluation_outlasts_another_of_its_design_that_is_given_up(wor
             async with asyncio.timeout(0.3):
                 await api_of(world, "server-1").evaluate(None, campaign, design, "screen")
     assert json.loads(await first) in world.store.results[campaign]
+
+
+@pytest.mark.parametrize("offer", ["nobody", ""])
+def test_a_result_under_no_offer_of_its_campaign_is_refused_and_stops_no_search(offer):
+    @simulated(servers=1, screen_s=0.5)
+    async def search(world):
+        world.make_breeder = lambda start, *parts: Breeder(start, Division("", "").search(*parts))
+        budget = {"start_from_known": False, "evaluations": 200}
+        campaign = await world.submit(with_offers(32, {"a": 16, "b": 16}, search=budget))
+        await world.until(lambda: world.store.results[campaign])
+        first = world.store.results[campaign][0]
+        invented = first | {"key": "f" * 32, "design": first["design"] | {"offer": offer}}
+        answers = await answers_to(world, campaign, invented)
+        assert ((await world.finished(campaign)).state, answers) == ("done", [])
+
+    search()

@@ -8,4 +8,5 @@ ALTER TABLE head ADD stretch bigint PRIMARY KEY DEFAULT 0, SET (vacuum_truncate 
 ALTER TABLE head ALTER stretch DROP DEFAULT;
 
 DROP TABLE barriers;
-DROP FUNCTION this_run, enter_era, commit_if;
+-- `pg_restore --clean` of an old dump leaves those of today's routines that it does not know.
+DROP ROUTINE IF EXISTS this_run, enter_era, entries_in, commit_if;

@@ -112,6 +112,10 @@ class Partition:
             self._early = [pair for pair in self._early if pair[1].attempt != message.attempt]
         self._take(state, worker, message, now, token)
 
+    def offers_read(self, campaign: str, names: list[str]) -> None:
+        """A lone offer need not be named."""
+        self._states[campaign].offers = {*names, ""} if len(names) == 1 else names
+
     def lane_read(self, campaign: str, landed: list[Landed]) -> None:
         self._states[campaign].load(landed)
 
@@ -294,6 +298,8 @@ class Partition:
             result = _RESULT.decode(submit.result)
             if result.key != submit.key or result.stage != submit.stage:
                 raise ValueError("it is for another stage or key")
+            if state.offers and result.design.offer not in state.offers:
+                raise ValueError("it names none of its campaign's offers")
             bound = state.answering(key, "bound") if result.stage == "screen" else None
             if result.after_bound != bool(bound):
                 result = msgspec.structs.replace(result, after_bound=bool(bound))

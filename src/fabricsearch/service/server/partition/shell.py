@@ -1,6 +1,9 @@
 """The input and output of a partition."""
 
 import asyncio
+from itertools import chain
+
+import msgspec
 
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
@@ -18,6 +21,16 @@ from fabricsearch.store.base import Guard, Overdue, Span, Transaction, Unavailab
 
 _READ_BYTES = 2 * 2**20
 """Nothing is saved in a lane until it is read, and on a busy server each read takes long."""
+
+
+class _Offer(msgspec.Struct):
+    name: str
+
+
+class _Input(msgspec.Struct):
+    """This is all that a partition reads of a campaign's input."""
+
+    offers: list[_Offer] = []
 
 
 class PartitionShell:
@@ -75,7 +88,7 @@ class PartitionShell:
     async def _read(self, campaign: str, with_lane: bool) -> None:
         control = None
         try:
-            control = await until_answered(lambda: self._read_control(campaign))
+            control = await until_answered(lambda: self._read_control(campaign, with_lane))
             if with_lane and control:
                 lane = Lane(campaign, self._machine.lane_of(campaign), read_bytes=_READ_BYTES)
                 await until_answered(lambda: self._read_lane(lane))
@@ -99,10 +112,11 @@ class PartitionShell:
             self._awaited.set()
             self._flush()
 
-    async def _read_control(self, campaign: str) -> ControlGuard | None:
+    async def _read_control(self, campaign: str, is_first: bool) -> ControlGuard | None:
         kinds = layout.CONTROLS, layout.HEADERS, layout.PROGRESS
-        keys = (layout.named(kind, campaign) for kind in kinds)
-        controls, headers, notes = (await self._context.store.read(*map(Span, keys))).spans
+        keys = [layout.named(kind, campaign) for kind in kinds]
+        keys += [layout.campaign_input(campaign)] * is_first
+        controls, headers, notes, *inputs = (await self._context.store.read(*map(Span, keys))).spans
         header = decode(headers[0], Header) if controls and headers else None
         lanes = layout.lanes_for(self._context.settings.partitions)
         if not header or is_outdated(header.simulators) or header.partitions != lanes:
@@ -110,6 +124,9 @@ class PartitionShell:
         control, guard = decode(controls[0], Control), Guard(controls[0].key, controls[0].value)
         if control.state != "running" and notes and decode(notes[0], Progress).damage:
             return None
+        for entry in chain(*inputs):
+            offers = msgspec.json.decode(decode(entry, bytes), type=_Input).offers
+            self._machine.offers_read(campaign, [offer.name for offer in offers])
         return ControlGuard(control, guard)
 
     async def _read_lane(self, lane: Lane) -> None:

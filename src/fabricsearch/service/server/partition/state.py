@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -89,6 +89,8 @@ class CampaignState:
     """While the control record must be read again, messages wait."""
     has_lane: bool = False
     """Whether `saved` holds the whole lane."""
+    offers: Collection[str] = ()
+    """If there are any, a result must name one of these."""
     waiting: dict[tuple[type, int], tuple[str, ToPartition, Guard | None]] = field(
         default_factory=dict
     )
