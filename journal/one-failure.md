@@ -64,8 +64,6 @@ That ZCube's final resilience is 0.577, and its fine one is now 0.579.
 
 ## Left open
 
-- The year's stops [miss a plane's only trunk](bugs/a-planes-only-trunk-stops-no-job.md).
-- Scores and outages differ where [one switch is a whole plane](bugs/one-switch-as-a-whole-plane.md) of three or more.
 - Under `spray`, an irregular wiring's [weights can differ](bugs/failed-switch-keeps-its-spray-weights.md) between a score's failure and its outage.
-- The longer step stands, so a screen can be harsher than its outage. On 300 irregular wirings, nine were over 4% harsher, and at most 17%. Lowering them would need bounds that do not rest on the table.
+- The longer step stands, so a screen can be [harsher than its outage](bugs/the-failure-table-is-harsher-than-the-outage.md). On 300 irregular wirings, nine were over 4% harsher, and at most 17%. Lowering them would need bounds that do not rest on the table.
 - A cable list has no dead ports. So without a leaf, two of its GPUs that have three ports each share a message evenly, where an outage gives one port half. Only a spine's outage is tested against its list.

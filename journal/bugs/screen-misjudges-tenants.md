@@ -21,6 +21,21 @@ These rules were tried against final scores of seeds 0 to 23, and of 35 mixes of
 | Whole steps' rates are mixed, and u may pass 1 | -0.4, 5.5 | -4.0, 9.0 | +0.5, 2.5 |
 
 None moved the worst case by more than a few points, and the differences are within the luck of 48 tenants. So none was kept. The error does not lie in how A and J are mixed.
-Left to try: a J for each neighbour, which would multiply the sums by the number of tenants, and more than one scattered draw.
+
+We then traced the worst case, an all-to-all beside two other tenants. J has the neighbours' mean traffic, but each is on or off. Whichever leaf has busy neighbours sets the pace, and the mean of that peak is above the peak of the means.
+So `experiments/tenants_on_and_off` gives each state of the neighbours its own sum. These are 240 tenants of seeds 0 to 59, with the lowest and the highest error:
+
+| Rule | Sums for each load, of n neighbours | Spray | ECMP |
+| --- | --- | --- | --- |
+| As built | 1 | -0.9, 6.0 (-31, +13) | -3.9, 9.8 (-36, +30) |
+| All on at once, times the mean duty | 1 | -0.9, 7.7 (-33, +17) | +2.6, 10.3 (-27, +41) |
+| A J for each neighbour | n + 1 | -1.3, 6.2 (-30, +19) | -0.5, 9.0 (-28, +37) |
+| Every state of neighbours | 2 to the n | -0.2, 4.5 (-22, +19) | +0.6, 8.9 (-26, +38) |
+| Every state of their rounds | About 4 to the n | +0.1, 4.3 (-20, +19) | +5.2, 11.2 (-19, +42) |
+| The same, mixing rates | The same | -0.8, 4.1 (-20, +14) | +1.2, 8.9 (-24, +36) |
+
+Even every state takes off only a third under `spray` and a tenth under `ecmp`, and fails the test. A mix may have 15 neighbours, so none was kept.
+More draws were a wrong guess too. The mean of eight scattered draws had an error of 7.1% on seeds 12 to 23, where one has 6.0, and left the worst case as it was.
+Tenants that are the same job are [a case apart](equal-tenants-take-the-slowest-s-step.md), and keep step in the screen.
 
 Test: `test_the_screen_is_near_the_final_slowdown_of_scattered_tenants` in `tests/simulate/test_together.py`, which is expected to fail.

@@ -13,6 +13,18 @@ Switches that weigh their paths by the links' state alone would do about the sam
 Fix: fine and final scores, by which wirings are picked, now [spray by the loads](../spraying-by-the-loads.md). Both cases above are mended there.
 
 Open: the screen keeps the first weights, so it can keep a good uneven wiring from being re-checked. That page has why, and how often we saw it.
+A full run of teams 02 and 04 gave 29,407 pairs of a screen and a fine score. The screen's step was over 2% too slow in 184, of which 20 were within 10% of the fastest, and at most 37%. Near the fastest, four in five were within 0.3%.
+
+We then tried the one cure that keeps the screen's loads linear: to screen an uneven wiring under both the weights and a blind, even split, and take the quicker. It would mend the second case above, and double those wirings' screens and bounds.
+These are the mean errors on 40 of each team's wirings that were over 2% too slow:
+
+| Team | The weights | A blind split | The quicker | Still over 2% |
+| --- | --- | --- | --- | --- |
+| 02 | 7.6% | 7.8% | 7.4% | 37 |
+| 04 | 3.5% | 5.9% | 3.5% | 39 |
+
+So on searched wirings the gain comes from following the loads, and no fixed split has it. That would have mended only a test, and was not built.
+Those runs' resilience was further off than their steps, and [mostly for another reason](the-failure-table-is-harsher-than-the-outage.md).
 
 Tests: the last two in `tests/simulate/routing/test_spraying.py`, which are expected to fail for the screen, and `tests/simulate/fine/test_balancing.py`.
 

@@ -10,11 +10,13 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.reach import EXACT_LOSSES
 from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.damage import with_links_down
+from fabricsearch.simulate.result import Rivals
 from tests.fabric.campaigns import cable_list
 from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import PACKED, plain, random_trials, trials_of
 from tests.simulate.test_outages import SWAP, planes
 from tests.simulate.test_tenants import DENSE, MOE, mix
+from validation.fine.cases import small_campaign
 from validation.screen.cases import random_case
 
 FAILS_OVER = {"failures": {"port_failover": True}}
@@ -155,9 +157,56 @@ def test_the_year_s_stops_count_each_trunk_whose_outage_takes_a_restart():
     assert downtime(result, trials.campaign).stops == pytest.approx(stops)
 
 
-@open_bug("one-switch-as-a-whole-plane")
-def test_a_switch_that_is_a_whole_plane_costs_the_same_in_an_outage():
+@pytest.mark.parametrize("stage", ["screen", "fine", "final"])
+@pytest.mark.parametrize("whole", [4, 1])
+def test_a_switch_that_is_a_whole_plane_costs_the_same_in_an_outage(whole, stage):
+    """Each other plane has two leaves, and the loss of one of those doubles the step."""
+    rows = [
+        (f"gpu{g}", f"leaf{p}-{g // 32 * (p >= whole)}", 1) for g in range(64) for p in range(4)
+    ]
+    rows += [(f"leaf{p}-0", f"leaf{p}-1", 32) for p in range(whole, 4)]
+    trials = trials_of(rows, SWAP, **FAILS_OVER)
+    scored = trials.evaluator.score(trials.candidate, stage)
+    outages = [trials.outage([name], stage).slowdown for name in ("leaf0-0", "leaf3-0")]
+    assert max(outages) == pytest.approx(scored.failure_slowdown, rel=2e-3)
+    assert outages == pytest.approx([4 / 3, 4 / 3 if whole == 4 else 2], rel=2e-3)
+
+
+def test_a_bound_of_whole_planes_is_sound():
     rows = [(f"gpu{g}", f"leaf{p}", 1) for g in range(64) for p in range(4)]
     trials = trials_of(rows, SWAP, **FAILS_OVER)
+    screen = trials.evaluator.score(trials.candidate, "screen")
+    for resilience in 0.9 * screen.resilience, 1:
+        rivals = Rivals.of([(0, screen.step_time_s * 0.999, resilience)])
+        found = trials.evaluator.score(trials.candidate, "screen", rivals)
+        assert found.resilience >= screen.resilience
+
+
+@pytest.mark.parametrize(
+    "pairing",
+    ["best", pytest.param("position", marks=open_bug("shared-spines-leave-the-ports-order-open"))],
+)
+def test_the_outage_of_a_shared_spine_is_the_cable_list_without_it(pairing):
+    """Each word has a leaf's cables to the four spines."""
+    rows = [f"gpu{g},leaf{p}-{g // 12},200,1" for g in range(48) for p in (0, 1)]
+    for p, words in enumerate(["2420 4411 1102 4201", "1411 4141 1241 2440"]):
+        for leaf, word in enumerate(words.split()):
+            rows += [f"leaf{p}-{leaf},spine{at},200,{n}" for at, n in enumerate(word) if n != "0"]
+    job = {"model": {"layers": 12, "hidden": 1024, "seq_len": 512}, "parallel": {"pp": 2}}
+    job |= {"gpus": 44, "global_batch": 88}
+    campaign = small_campaign(48, job, 128, "spray", gpus_per_server=4, port_pairing=pairing)
+    whole, listed = (
+        Trials(campaign, CableList("\n".join(["a,b,gbps,quantity", *own])))
+        for own in (rows, [row for row in rows if "spine1" not in row])
+    )
+    step_s = listed.evaluator.score(listed.candidate, "screen").workloads["job"].packed_s
+    assert whole.outage(["spine1"]).workloads["job"].step_s == pytest.approx(step_s, rel=0.02)
+
+
+@open_bug("the-failure-table-is-harsher-than-the-outage")
+def test_the_screen_s_worst_switch_is_no_harsher_than_its_outage():
+    campaign, graph = random_case(12)
+    trials = Trials(campaign, CableList(cable_list(graph)))
+    slowdown = max(trials.outage([name]).slowdown for name in trials.names[graph.gpus :])
     scored = trials.evaluator.score(trials.candidate, "screen").failure_slowdown
-    assert trials.outage(["leaf0"]).slowdown == pytest.approx(scored, rel=2e-3)
+    assert scored == pytest.approx(slowdown, rel=0.02)

@@ -55,7 +55,10 @@ def differences(case):
             [naive[switch][load] for switch in switches for load in packed.loads],
         )
         packed = packed.on(screen.pace)
-        worst_s = max(packed.step_s(naive[switch].__getitem__) for switch in switches)
+        tabled = [switch for switch in switches if not _is_a_plane(screen.fabric, switch)]
+        worst_s = max(
+            (packed.step_s(naive[n].__getitem__) for n in tabled), default=packed.healthy_s
+        )
         worst = worst_failures(screen, [packed], cut_off=cut_off)[0][0]
         gaps["worst failure"] = _gap([worst.step_s], [worst_s])
     if cluster.nic_failover == "port":
@@ -66,6 +69,13 @@ def differences(case):
         ]
         gaps["cut off"] = float(cut_off.tolist() != lost)
     return gaps
+
+
+def _is_a_plane(fabric, switch):
+    """Such a leaf has a whole position of three or more, and is screened as an outage instead."""
+    node, leaves = fabric.node_of[switch - fabric.compact.gpus], fabric.ports.leaf.T
+    has_all = any(set(own[own >= 0].tolist()) == {node} for own in leaves)
+    return has_all and fabric.by_position and len(leaves) > 2
 
 
 def _gap(ours, theirs):

@@ -18,7 +18,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.simulate.damage import without_switch
+from fabricsearch.simulate.damage import whole_planes, without_switch
 from fabricsearch.simulate.pieces import Outcome, Spread
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.screen.crowding import Crowding
@@ -48,7 +48,9 @@ class Confirming:
 
     def __init__(self, screen: Screen, placed: Placed, cut_off: Integers) -> None:
         self._screen, self._placed, self._cut_off = screen, placed, cut_off
-        self.guesses_left = 0 if cut_off.any() else GUESSES
+        self._planes = [leaf for leaf in whole_planes(screen.fabric) if not cut_off[leaf]]
+        """The table cannot drop a position of the ports, so these are only screened as outages."""
+        self.guesses_left = 0 if cut_off.any() or self._planes else GUESSES
         self.spent_s = 0.0
         """This is the counted work of the outages."""
         self._guessed: list[Guessed] = []
@@ -81,7 +83,9 @@ class Confirming:
     ) -> Iterator[None]:
         """The same for the first of each job's `worst_failures`, and for what crowds a mix most."""
         worst = {n: _factor(jobs[n], own[0]) for n, own in enumerate(failures) if own}
-        return self._outages(worst, self._crowding)
+        for leaf in self._planes:
+            yield from self._take_down(leaf, [*range(len(jobs))])
+        yield from self._outages(worst, self._crowding)
 
     def ranked(self, failures: Sequence[list[Failure]]) -> list[list[Failure]]:
         """Give the `worst_failures` the steps of their outages, and add any that prove worse."""

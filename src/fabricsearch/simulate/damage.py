@@ -8,6 +8,7 @@ from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.reach import Reach
 from fabricsearch.simulate.routing.fabric import Fabric, fabric_of
 from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.ports import Ports
 
 
 def damaged_fabric(whole: Fabric, damaged: Graph) -> Fabric:
@@ -61,6 +62,29 @@ def without_switch(whole: Fabric, node: int) -> Fabric:
         fabric.port_rows = np.ascontiguousarray(rows[:, (rows > NONE).any(axis=0)])
         fabric.by_position = fabric.port_rows.shape[1] > 1
     return fabric
+
+
+def whole_planes(fabric: Fabric) -> list[int]:
+    """The leaves that have all the ports of one position, of three or more.
+
+    Without one, GPUs share evenly among the positions that are left, as they do on a cable list
+    that lacks it. Any other dead port passes its share to the next, which is the same for two.
+    """
+    if not fabric.by_position or fabric.port_rows.shape[1] < 3:
+        return []
+    leaves = (fabric.compact.servers.leaf[rows[rows > NONE]] for rows in fabric.port_rows.T)
+    return sorted({int(own[0]) for own in leaves if len(own) and (own == own[0]).all()})
+
+
+def ports_without(ports: Ports, node: int) -> Ports:
+    """The same ports, less the positions that have a port on no other node."""
+    if not ports.by_position or ports.leaf.shape[1] < 3 or node == NONE:
+        return ports
+    is_kept = ((ports.leaf != node) & (ports.leaf != NONE)).any(axis=0)
+    if is_kept.all() or is_kept.sum() < 2:
+        return ports
+    leaf, gbps = (np.ascontiguousarray(own[:, is_kept]) for own in (ports.leaf, ports.gbps))
+    return ports._replace(leaf=leaf, gbps=gbps)
 
 
 def _classes_without(servers: ServerClasses, leaf: int, name: Indices) -> ServerClasses:
