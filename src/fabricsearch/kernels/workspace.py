@@ -20,12 +20,14 @@ class Workspace(Struct):
     """Counted and not timed, so the same on every machine and whatever is cached."""
 
 
+_MOST_IDLE = 2
+"""A screen needs a second workspace for an outage, or for switches that it keeps apart."""
 _idle: list[tuple[Workspace, dict[str, Arena]]] = []
 SPARES.append(_idle)
 
 
 class Lease:
-    """A workspace. Once this is gone it is emptied, and the latest such is lent again."""
+    """A workspace. Once this is gone it is emptied, and it may be lent again."""
 
     def __init__(self) -> None:
         self.workspace, self.arenas = _idle.pop() if _idle else _new_workspace()
@@ -40,7 +42,7 @@ def _hand_back(
 ) -> None:
     for arena, bottom in bottoms:
         release_to(arena, bottom)
-    _idle[:] = [(workspace, arenas)]
+    _idle[:] = [*_idle, (workspace, arenas)][-_MOST_IDLE:]
 
 
 def _new_workspace() -> tuple[Workspace, dict[str, Arena]]:

@@ -56,6 +56,7 @@ class Agenda:
         self.packed = self._section("packed", placed.packed)
         self.scattered = self._section("scattered", placed.scattered)
         self.drained = self._section("drained", placed.drained)
+        self.every = Itinerary(self.bases)
         self.weights: Counter[_Kind] = Counter()
         for placement, all_to_all, weight in self.about.values():
             self.weights[placement, all_to_all] += weight

@@ -79,3 +79,18 @@ def test_every_rotation_that_is_listed_keeps_the_messages(seed):
             for a, b, w, team in messages.elements()
         ]
         assert Counter(moved) == messages
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_pattern_s_streaks_spell_out_its_seats(seed):
+    parts = [(random_traffic(np.random.default_rng(seed), 48), 1.0), (ring_of(48, 2), 0.5)]
+    pattern = load_of(parts[seed % 2 :], 48, 2).pattern
+    seats, streaks = np.asarray(pattern.seats), np.asarray(pattern.streaks).tolist()
+    spelt = [
+        (server + place * stride, role, token)
+        for first, size, length, stride in streaks
+        for place in range(length)
+        for server, role, token in seats[first : first + size].tolist()
+    ]
+    assert spelt == seats.tolist()
+    assert len(streaks) < len(pattern.first_seat) - 20

@@ -29,6 +29,7 @@ from fabricsearch.simulate.fine.routes.stand_ins import stand_in
 from fabricsearch.simulate.proof import proof_digest, small_evaluator
 from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.routing.ports import turns_of
+from fabricsearch.simulate.screen.echoes import write_leaves_before
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.healthy import find_circles, forget_routing
@@ -119,6 +120,7 @@ def load_seldom_kernels() -> None:
     seldom: list[Any] = [
         mark_reached,
         write_remainder_keys,
+        write_leaves_before,
         find_circles,
         forget_routing,
         turns_of,

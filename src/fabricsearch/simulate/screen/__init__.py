@@ -15,6 +15,7 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
   `terms` for what a failure adds, `floor`, `steps`, which joins those two, and `bounds` if only
   some loads are routed.
 - Failures: `worst/` chooses which to simulate, `failure_table` keeps their paces, and `failures/`
-  simulates one. `crowding` tells which of them move a neighbour onto a tenant's links.
+  simulates one. `crowding` tells which of them move a neighbour onto a tenant's links, and
+  `echoes` which lone stages fail like others.
 - A breakdown for a reader: `explain`, `busiest`.
 """

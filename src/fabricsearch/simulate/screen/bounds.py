@@ -22,12 +22,12 @@ def least_step_s(job: ScreenedJob, exact: Floats, sampled: Mapping[Load, Floats]
 
     `exact` is a row of the job's paces, with 0 for the loads that are not routed.
     """
-    paces = exact.copy()
+    paces, known = exact.copy(), exact.tolist()
     for load in sampled.keys() & job.columns.keys():
-        if not exact[job.columns[load]].any():
+        if not any(known[job.columns[load]]):
             paces[job.columns[load]] = sampled[load]
     for transfer in job.transfers:
-        if not exact[job.columns[transfer.load]].any():
+        if not any(known[job.columns[transfer.load]]):
             whole = paces[job.columns[transfer.load]]
             for one in (one for one in transfer.alone if one.is_part):
                 np.maximum(whole, paces[job.columns[one.load]], out=whole)

@@ -11,6 +11,7 @@ from itertools import groupby
 import numpy as np
 
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.echoes import Echoes
 from fabricsearch.simulate.screen.jobs import Loads, PaceOf
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.transfers import leaves_servers, peers_in
@@ -25,6 +26,7 @@ class Crowding:
     def __init__(self, load: Load, lane: int, healthy_s: float = 0.0) -> None:
         self.loads = self.together = self.plain = [load]
         self.whole: list[Load] = []
+        self.echoes: Echoes = {}
         self._lane, self.healthy_s = lane, healthy_s
 
     def on(self, pace_of: PaceOf) -> "Crowding":

@@ -157,6 +157,15 @@ def routing_of(engine: Engine, number: int) -> int:
 
 
 @kernel
+def are_routed(engine: Engine, numbers: Int64s) -> bool:
+    """Whether the book has all of some loads."""
+    routed = 0
+    for number in numbers:
+        routed += look_up(engine.book, number) != 0
+    return routed == len(numbers)
+
+
+@kernel
 def forget_routing(engine: Engine, number: int) -> None:
     """The load counts as not routed."""
     write_down(engine.book, number, 0)
@@ -209,7 +218,7 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     tally = new_tally(scratch, pattern.lanes, pattern.flows, len(share.slots) + ports)
     _count_all_links(engine.spreader.styles, loaded, tally)
     loaded.link_floor, unchanged = copied(arena, tally.floor), empty(scratch, Sum, 0)
-    loaded.tokens = server_tokens(arena, loaded)
+    loaded.tokens = server_tokens(arena, scratch, loaded)
     count_servers(hosts, loaded, loaded.tokens, tally)
     if engine.forwarding and _crosses_gpus(loaded):
         index_rows(arena, loaded)

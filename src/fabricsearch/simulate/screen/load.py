@@ -22,6 +22,7 @@ from fabricsearch.simulate.screen.pattern import (
     Seat,
     lane_of_stage,
     server_pattern,
+    streaks_of,
 )
 from fabricsearch.simulate.screen.rotations import (
     cycles,
@@ -111,17 +112,24 @@ class Load:
         """The loads that are routed for it: itself, unless it follows from others."""
         return [base for part in self.parts for base in part.load.bases] or [self]
 
-    @cached_property
-    def turns(self) -> tuple[int, ...]:
-        """The places in `rotations_in` of the turns that leave the traffic as it is.
+    @property
+    def may_turn_in_parts(self) -> bool:
+        """Whether its routes follow a turn of only parts of servers, where rails are joined.
 
         A message with no route of its own takes that of the next GPU, which only a turn of the
         whole server keeps. None needs to if it may leave by the GPU that has its receiver's place.
         """
-        unlike = {(motif.local, *batches) for _, motif, batches in self._motifs.values()}
+        sent = (batches for _, motif, batches in self._motifs.values() if not motif.local)
+        on_rails = all(one == other for batches in sent for one, other in batches)
+        return on_rails and (self._transport.relays or not self.relays)
+
+    @cached_property
+    def turns(self) -> tuple[int, ...]:
+        """The places in `rotations_in` of the turns that leave the traffic as it is."""
+        unlike = {tuple(batches) for _, _, batches in self._motifs.values()}
         kept = (turns_keeping(self.gpus_per_server, *each) for each in unlike)
-        size, keeps_rails = self.gpus_per_server, self._transport.relays or not self.relays
-        allowed = {at for at, (width, _) in enumerate(cycles(size)) if keeps_rails or width == size}
+        size, in_parts = self.gpus_per_server, self.may_turn_in_parts
+        allowed = {at for at, (width, _) in enumerate(cycles(size)) if in_parts or width == size}
         return tuple(sorted(allowed.intersection(*kept)))
 
     @cached_property
@@ -186,12 +194,14 @@ class Load:
         for roles_met, motif in between.items():
             motif_to[roles_met] = motif
         first, by_server = group_by(server, masks.shape[1])
+        first_seat = np.append(0, np.concatenate(groups).cumsum())
         return Pattern(
             lanes=self.lanes,
             flows=self.flows,
             weighs=self.weighs,
-            first_seat=np.append(0, np.concatenate(groups).cumsum()),
+            first_seat=first_seat,
             seats=seats,
+            streaks=streaks_of(first_seat, seats),
             seats_of=Groups(first=first, members=by_server),
             busy=np.flatnonzero(first[1:] > first[:-1]),
             sends=masks[0],

@@ -33,14 +33,14 @@ def cycles(count: int) -> list[tuple[int, int]]:
 
 
 @lru_cache(1024)
-def turns_keeping(gpus: int, local: int, *batches: tuple[bytes, bytes]) -> list[int]:
+def turns_keeping(gpus: int, *batches: tuple[bytes, bytes]) -> list[int]:
     """The places in `rotations_in` of the turns that leave one motif as it is."""
-    on_rails, kept = local or all(one == other for one, other in batches), []
+    kept = []
     flags = np.frombuffer(b"".join(map(b"".join, batches)), np.bool_)
     rows = np.sort(flags.view(f"V{2 * gpus}"))
     for place, (width, turn) in enumerate(cycles(gpus)):
         turned = flags.reshape(-1, width).take(np.arange(width) - turn, axis=1).ravel()
-        if (on_rails or width == gpus) and (np.sort(turned.view(rows.dtype)) == rows).all():
+        if (np.sort(turned.view(rows.dtype)) == rows).all():
             kept.append(place)
     return kept
 

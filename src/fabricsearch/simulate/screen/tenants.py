@@ -104,6 +104,7 @@ class Tenant(ScreenedJob):
         self.alone = crowd.members[place].alone
         vars(self).update(vars(self.alone))
         self.healthy = Itinerary([*self.healthy, *crowd.sums_of(place)])
+        self.beside = crowd.asked
         self._crowd, self._place, self._on = crowd, place, NO_DETOURS
 
     def sketch(self, paces: Floats, detours: Detours) -> ScreenedJob:
@@ -149,7 +150,8 @@ class _Crowd:
             self._crowded.append(crowded)
             self._assumed.append(self._of_others(place, duties) / most)
         loads = (load for each in members for load in each.alone.healthy)
-        self._asked = [*loads, *(k for place in range(len(members)) for k in self.sums_of(place))]
+        sums = (load for place in range(len(members)) for load in self.sums_of(place))
+        self.asked = Itinerary(dict.fromkeys([*loads, *sums]))
         self._last: tuple[bytes, list[float]] = b"", []
         """Each tenant asks in turn, so the steps are kept with the paces that gave them."""
 
@@ -159,7 +161,7 @@ class _Crowd:
 
     def steps_s(self, pace_of: PaceOf, detours: Detours) -> list[float]:
         """Each member's, on the wiring that has these healthy paces."""
-        key = np.concatenate([*map(pace_of, self._asked), detours.longest_s.ravel()]).tobytes()
+        key = np.concatenate([*map(pace_of, self.asked), detours.longest_s.ravel()]).tobytes()
         if key != self._last[0]:
             self._last = key, self._settled_s(pace_of, detours)
         return self._last[1]

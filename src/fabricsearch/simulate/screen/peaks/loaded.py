@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fabricsearch.kernels.arena import Arena, clear, copied, nones, zeros
+from fabricsearch.kernels.arena import Arena, clear, copied, empty, nones
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.moments import Moments, moments
 from fabricsearch.kernels.structs import Int32, Struct, Vector
@@ -14,7 +14,7 @@ from fabricsearch.kernels.tables import (
     plus,
 )
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.loads.circles import Circles
+from fabricsearch.simulate.screen.loads.circles import Circles, summed_by_server
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_loads, add_sum
 from fabricsearch.simulate.screen.loads.share import Share
 from fabricsearch.simulate.screen.peaks.tally import Tally
@@ -65,14 +65,15 @@ def sort_servers(arena: Arena, scratch: Arena, loaded: Loaded, servers: Servers)
     if len(loaded.alike):
         return
     circles, pattern, class_of = loaded.circles, loaded.circles.pattern, servers.class_of
-    alike, numbering = zeros(scratch, Alike, len(class_of)), new_numbering(scratch, len(class_of))
-    keys, tokens = zeros(scratch, np.int64, len(class_of)), loaded.tokens
-    for index, seat in enumerate(pattern.seats):
-        server = seat.server
-        if len(circles.members):
-            keys[server] = plus(keys[server], mix(circles.member_at[index], 0), 1)
-        else:  # Nothing fails under it.
-            keys[server] = mix(mix(tokens[server], pattern.sends[server]), pattern.receives[server])
+    alike, numbering = empty(scratch, Alike, len(class_of)), new_numbering(scratch, len(class_of))
+    keys, tokens = empty(scratch, np.int64, len(circles.members) or len(class_of)), loaded.tokens
+    if len(circles.members):
+        for member in range(len(keys)):
+            keys[member] = mix(member, 0)
+        keys = summed_by_server(scratch, circles, keys)
+    else:  # Nothing fails under it.
+        for server, token in enumerate(tokens):
+            keys[server] = mix(mix(token, pattern.sends[server]), pattern.receives[server])
     last_key = number = NONE
     for server in range(len(keys)):
         key = plus(keys[server], class_of[server], 1)
@@ -80,6 +81,7 @@ def sort_servers(arena: Arena, scratch: Arena, loaded: Loaded, servers: Servers)
             known, last_key, number = numbering.count, key, number_of(numbering, key)
             if number == known:
                 alike[number].server, alike[number].token = server, tokens[server]
+                alike[number].count = alike[number].change = 0
         alike[number].count += 1
     loaded.alike = copied(arena, alike[: numbering.count])
 
@@ -94,14 +96,13 @@ def link_load(loaded: Loaded, slot: int) -> tuple[Moments, int]:
 
 
 @helper
-def server_tokens(arena: Arena, loaded: Loaded) -> Vector[int]:
+def server_tokens(arena: Arena, scratch: Arena, loaded: Loaded) -> Vector[int]:
     """For each server, a key for its healthy `server_loads`."""
-    circles, profiles = loaded.circles, loaded.share.profiles
-    tokens = zeros(arena, np.int64, len(circles.pattern.sends))
-    for index, seat in enumerate(circles.pattern.seats):
-        token = profiles.tokens[profiles.of_member[circles.member_at[index]]]
-        tokens[seat.server] = plus(tokens[seat.server], token, 1)
-    return tokens
+    profiles, are_servers = loaded.share.profiles, not len(loaded.circles.members)
+    tokens = empty(arena if are_servers else scratch, np.int64, len(profiles.of_member))
+    for member, profile in enumerate(profiles.of_member):
+        tokens[member] = profiles.tokens[profile]
+    return tokens if are_servers else summed_by_server(arena, loaded.circles, tokens)
 
 
 @helper
