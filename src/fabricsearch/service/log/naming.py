@@ -16,17 +16,23 @@ _TURNS = layout.named(layout.RATCHETS, "next lanes")
 _TRIES = 12
 _PATIENCE_S = 2.0
 """On a slow store, submissions that compete for turns would outlast their callers."""
+_LONGEST_S = 4.0
+"""Even a first try is then given up."""
 
 
 async def new_id(store: Store, partitions: int, start: str = "") -> str:
     """Its lanes begin where those of the last campaign ended."""
-    first = await _take_a_turn(store) * layout.lanes_for(partitions) % partitions
+    turn = int(secrets.token_hex(2), 16)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_LONGEST_S):
+            turn = await _take_a_turn(store, or_else=turn)
+    first = turn * layout.lanes_for(partitions) % partitions
     while layout.lane_in(campaign := start + secrets.token_hex(6), first, partitions):
         pass
     return campaign
 
 
-async def _take_a_turn(store: Store) -> int:
+async def _take_a_turn(store: Store, or_else: int) -> int:
     """If that is hard, any will do. Only the balance depends on it."""
     loop = asyncio.get_running_loop()
     give_up_at = loop.time() + _PATIENCE_S
@@ -39,4 +45,4 @@ async def _take_a_turn(store: Store) -> int:
                 return turn
             if loop.time() > give_up_at:
                 break
-    return int(secrets.token_hex(2), 16)
+    return or_else

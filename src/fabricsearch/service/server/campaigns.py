@@ -113,9 +113,14 @@ class Campaigns(Readers):
         With a `digest`, it is a future of that campaign, whose status has that `name`.
         """
         sent = Sent(digest.encode()) if digest else sent or Sent.of(campaign)
-        if made := await self.submitted(team, sent, idempotency_key, earlier):
+        made, has_room = await asyncio.gather(
+            self.submitted(team, sent, idempotency_key, earlier),
+            self._context.room.takes_new_work(),
+        )
+        if made:
             return made
-        await self._context.room.check_for_new_work()
+        if not has_room:
+            await self._context.room.check_for_new_work()
         header = Header(
             name=name or campaign.name,
             team=team,
@@ -128,9 +133,9 @@ class Campaigns(Readers):
             start = earlier + FUTURE_MARK if digest else ""
             new = await new_id(self._store, self._context.settings.partitions, start)
             once = _submission(new, team, idempotency_key, earlier)
-            if await self._create(once, header, campaign, origin, sent.digest):
+            if made := await self._create(once, header, campaign, origin, sent.digest):
                 self._assigned.set()
-                return await self.status(team, new)
+                return made
             if made := await self.submitted(team, sent, idempotency_key, earlier):
                 return made
         raise Unavailable("the campaign was not created: submit it again")
@@ -455,8 +460,9 @@ class Campaigns(Readers):
 
     async def _create(
         self, once: Once, header: Header, campaign: Campaign, origin: Origin | None, digest: bytes
-    ) -> bool:
-        name = once.campaign
+    ) -> Status | None:
+        """Return its status as of the commit, if that lands. Reading it would take four calls."""
+        name, notes = once.campaign, Progress()
         guards, puts = creation(name, header, campaign, digest)
         if origin:
             seeds = await blob_of_seeds(origin.seeds) if origin.seeds else None
@@ -476,7 +482,9 @@ class Campaigns(Readers):
                 "the campaign is too large: with its defaults and any wirings that it starts from,"
                 f" it takes {size_bytes:,} bytes, and at most {_MOST_CREATION_BYTES:,} are stored"
             )
-        return await self._creating.landed(creating)
+        if not await self._creating.landed(creating):
+            return None
+        return self._status(name, header, _first_control(campaign), notes)
 
     async def _change(
         self, team: str | None, once: Once, change: Callable[[Control], Awaitable[Control | None]]
@@ -533,11 +541,15 @@ def _vacancy(campaign: str, header: Header, control: Control) -> tuple[bytes, by
     return layout.named(layout.BREEDERS, campaign), encode(assignment)
 
 
+def _first_control(campaign: Campaign) -> Control:
+    return Control(version=1, state="running", budget=campaign.search.evaluations)
+
+
 def creation(
     name: str, header: Header, campaign: Campaign, digest: bytes = b""
 ) -> tuple[list[Guard], list[tuple[bytes, bytes]]]:
     """The guards and the writes that make a campaign."""
-    control = Control(version=1, state="running", budget=campaign.search.evaluations)
+    control = _first_control(campaign)
     header_key = layout.named(layout.HEADERS, name)
     guards = [Guard(header_key, None)]
     puts = [
