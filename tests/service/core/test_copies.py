@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.search.allowances import FEW_LEFT
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.service.server.breeder.copies import Division
@@ -440,3 +441,18 @@ def test_a_hunt_in_stints_is_as_long_as_a_whole_one(tries):
         paused.begin_stint()
         proposals += iter(paused.propose, None)
     assert paused.is_dry and proposals == expected and made.count(paused) == made.count(whole)
+
+
+@pytest.mark.parametrize("promising", [3, FEW_LEFT, FEW_LEFT + 1])
+@pytest.mark.parametrize("matched_later", [0, 2000])
+def test_a_recall_is_ruled_out_early_only_if_too_many_are_promising(promising, matched_later):
+    divided = Divided(small_campaign(search=UNSEEDED), 10_000, after=60)
+    divided.run(until=lambda: divided.search.proposer._is_divided)
+    proposer = divided.search.proposer
+    proposer._put_off.clear()
+    for number in range(promising + matched_later):
+        best = BestCase(1, 1e-6, 1, 0.1) if number < promising else BestCase(10**12, 1e6, -1, 0.1)
+        proposer.ended(Genome((Attached(gbps=100, group=10**6 + number),)), "effort", 0, best)
+    with mock.patch.object(proposer, "_promising", wraps=proposer._promising) as whole_pass:
+        assert len(proposer.recall(1000)) == promising * (promising <= FEW_LEFT)
+    assert whole_pass.called == (promising <= FEW_LEFT or matched_later > 0)
