@@ -9,7 +9,7 @@ Cause: A machine without power closes no connection, so only a time limit ends a
 | Who waited | For how long | |
 | --- | --- | --- |
 | The benchmark's reader | 20 s for an answer, and then 2 s to connect to a random server, which could be on the same node | This is the 22 s. The nodes' logs have no read of over 5.1 s. |
-| The client | 5 s, or 20 to 30 s for reads that a server works out | The benchmark sees a campaign's saving through the client, so eight of ten campaigns showed pauses though no breeder of theirs had died. |
+| The client | 5 s, or 20 to 30 s for reads that a server works out | The benchmark sees a campaign's saving through the client. Six campaigns whose breeders lived showed pauses of 4 to 5.7 s, while under 7% of the evaluators waited for claims. How much of those was the client's is not known, and a calm run showed up to 4.6 s. |
 | A relay, in the middle of a body | 5 s, and all who shared its copy of a front waited too | Until an answer began, it left a silent node within 0.3 s. |
 
 The two campaigns whose breeders had died took 6.5 and 7 s to catch up, which is [a bug of its own](successor-opens-its-log-twice.md). The pause of 13 s did not recur, and its logs were not kept.
