@@ -49,6 +49,7 @@ A front by prices only ever loses members, so a tally keeps nothing else. An ord
 | Keep the tally as it is, and read the stage again once an order overrules a price (chosen) | It is exact whatever the orders come to, also for old campaigns and past fronts. |
 
 An order says whether it `is_as_priced`. While all are, no code of this runs but one look at each order. Otherwise a view reads the log once more for each stage that is asked for, and keeps those results compressed. The last summary holds the true front and contenders, so that a finished campaign is not read again.
+Under the whole job that was too slow, so [it is now kept up step by step](fronts-at-costs-to-pay.md).
 
 ## What it costs
 

@@ -130,7 +130,7 @@ def main(folder):
         rig = HostsRig(folder, database, network)
         with contextlib.suppress(StalledError):
             asyncio.run(
-                run_trial(rig, Load(small_campaign(), 40, 4, seed=1), FAULTS, 0)
+                run_trial(rig, Load(small_campaign(), 40, 4, seed=1, endless_teams=2), FAULTS, 0)
             )
         asyncio.run(rig.dismantle())
     history = History(read_record(rig.records))
