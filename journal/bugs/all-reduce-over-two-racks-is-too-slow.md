@@ -19,6 +19,8 @@ The H100s are held by their scale-up links, which NVLS would spare. By hand, the
 Read again, `nvls.cc` also caps each channel of its tree on two servers, at 57.7 GB/s on Hopper and 96 on Blackwell. With eight channels that is 462 and 768 GB/s of bus bandwidth, where 487 and 810 were measured: both 5% too slow.
 But we could not show that a rack of 72 has eight channels, and at 64 MiB the H100s would go from 28 to about 39% too fast. It also needs a new field of the cluster, since a preset's name may change no score. That field is the next step.
 NCCL's search (`src/graph/search.cc`) allows NVLS one channel for each GPU, up to 32. So eight holds for an H100 server, but a rack of 72 may have four times as many, and the match on the racks may be chance.
+We also gave the scale-up links the bytes that NVLS would put on them, (n + 1) / n of the buffer for n members of a server, with no cap on channels. The H100s went from -28, +20 and +32% to -41, -27 and -21%, and the two racks from 729 to 1,405 GB/s, where 810 were measured.
+So the bytes alone are worse than no model, and the cap is what decides. With that unknown for a rack, a new field would only move the error, and none was added.
 Scatters and gathers, which the default software uses, have no trees.
 
 Tests: `test_an_all_reduce_reaches_the_measured_bus_bandwidth` in `tests/simulate/workload/test_stock_nccl.py`, and the last in `test_published_runs.py` beside it.
