@@ -55,6 +55,8 @@ def _packed(columns: tuple[Integers, ...]) -> tuple[Integers, int]:
 
 
 def _in_turn(key: Integers, keys: int) -> Integers:
+    if (key[1:] >= key[:-1]).all():
+        return np.arange(len(key))
     if keys << (bits := len(key).bit_length()) >= _ROOM:
         return np.argsort(key, kind="stable")
     with_rows = key << bits

@@ -67,8 +67,9 @@ class Draft:
 
     ways: list[Way]
     way: Integers
-    cards: list[Cards]
-    """For each GPU."""
+    card_sets: list[Cards]
+    cards: Integers
+    """For each GPU, its place among those."""
     nics: list[str]
     nic: Integers
     """The model, among those, whose cage it is in."""
@@ -87,6 +88,17 @@ class Draft:
             self.ways.append(way)
         return self.ways.index(way)
 
+    def give(self, gpus: Integers, cards: Cards) -> None:
+        """Give those GPUs these cards."""
+        if cards not in self.card_sets:
+            self.card_sets.append(cards)
+        self.cards[gpus] = self.card_sets.index(cards)
+
+    def devices(self) -> tuple[object, ...]:
+        """Return a key that tells apart drafts whose cards or models differ."""
+        ranks = np.argsort(sorted(range(len(self.card_sets)), key=self.card_sets.__getitem__))
+        return *sorted(self.card_sets), ranks[self.cards].tobytes(), *map(tuple, self.models)
+
     def plug_in(self, table: Integers, nic: str) -> None:
         """Put each row of links in a cage of that model."""
         self.nic[table], self.cage[table] = self.nics.index(nic), table[:, :1]
@@ -101,7 +113,9 @@ def blank_draft(runs: Runs, catalogue: Catalogue, models: list[list[Part]]) -> D
     """As yet with no cards and no ways."""
     nic, cage, slot, width = np.zeros((4, runs.hosts), np.int64)
     nics, way = [part.name for part, _ in catalogue.nics], np.zeros(len(runs.gbps), np.int64)
-    return Draft([], way, [()] * len(runs.of_port), nics, nic, cage, slot, width, models)
+    return Draft(
+        [], way, [()], np.zeros(len(runs.of_port), np.int64), nics, nic, cage, slot, width, models
+    )
 
 
 class Style(NamedTuple):
@@ -162,8 +176,7 @@ def draft_of(
             for gpu, sets in enumerate(carded.by_gpu):
                 for taken, own in dealt(alike, [(each, each.number) for each in sets]):
                     cage(own, taken.cages)
-                    for host in own.tolist():
-                        draft.cards[host * size + gpu] = taken.cards
+                    draft.give(own * size + gpu, taken.cards)
     for kind, tables in cages.items():
         draft.plug_in(table := np.concatenate(tables), kind.nic)
         for fill, filled in dealt(table, [(each, each.number) for each in statement.fills[kind]]):

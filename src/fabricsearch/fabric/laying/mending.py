@@ -7,7 +7,7 @@ which are then mended in turn. A link goes back to a way that it has left only i
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +18,7 @@ from fabricsearch.fabric.laying.columns import distinct, members_of
 from fabricsearch.fabric.laying.draft import Draft, Runs
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.ways import Way, Ways
-from fabricsearch.fabric.sorting import sorted_rows
+from fabricsearch.fabric.sorting import numbered_rows, sorted_rows
 
 _MOST_TRIES, _TRIES_A_LINK = 400_000, 40
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
@@ -47,8 +47,6 @@ class _Unit(NamedTuple):
     links: list[int]
     ends: list[tuple[int, int, int, bool]]
     """For each end in a switch: its link, switch and side, and whether it opens a connector."""
-    switches: list[int]
-    steps: int
     left: set[int]
     """The ways that it has had."""
 
@@ -180,9 +178,11 @@ class Mender:
     ) -> tuple[tuple[float, ...], int, list[int]] | None:
         load, taken, steps = self._loads[switch].copy(), [], self._draft.ways[new].steps
         for at in units:
-            unit, self._tries = self._unit(at), self._tries - 1
-            is_new = new not in unit.left or self._only_lengthens
-            if unit.steps <= steps and is_new and self._may_take(at, new):
+            self._tries -= 1
+            if self._steps[at] > steps:
+                continue
+            is_new = new not in (unit := self._unit(at)).left or self._only_lengthens
+            if is_new and self._may_take(at, new):
                 for end in unit.ends:
                     if end[1] == switch:
                         self._shift(load, end, new)
@@ -202,10 +202,35 @@ class Mender:
     def _harm(self, switch: int, unit: int) -> int:
         """A unit is best moved if its other switches are short too, and worst if just full."""
         harm = 0
-        for end in self._unit(unit).switches:
+        for end in self._switches(unit):
             if end != switch and (excess := self._excess[end]) >= 0:
                 harm += -1 if excess else 1
         return harm
+
+    def _switches(self, unit: int) -> list[int]:
+        """Return those that a unit touches. Most units are only ranked, and so are never made."""
+        first, switches = self._touched
+        return switches[first[unit] : first[unit + 1]]
+
+    @cached_property
+    def _steps(self) -> list[int]:
+        """The length of each unit's longest link."""
+        np.maximum.at(
+            most := np.zeros(len(self._first) - 1, np.int32), self._unit_of, self._runs.steps
+        )
+        return [*most.tolist()]
+
+    @cached_property
+    def _touched(self) -> tuple[list[int], list[int]]:
+        """Where each unit's switches begin, and all of those, in the order of the units' ends."""
+        ends, unit = (
+            self._runs.ends.T[self._by_unit].ravel(),
+            self._unit_of[self._by_unit].repeat(2),
+        )
+        own = np.sort(numbered_rows(unit, ends)[1])
+        own = own[ends[own] >= 0]
+        sizes = np.bincount(unit[own], minlength=len(self._first) - 1)
+        return [0, *sizes.cumsum().tolist()], ends[own].tolist()
 
     def _shift(self, load: Load, end: tuple[int, int, int, bool], new: int) -> None:
         """Count one of a unit's ends under the new way, in place of its link's own."""
@@ -224,9 +249,9 @@ class Mender:
             self._way[link] = new
         if unit.links[0] < len(self._draft.width):
             self._draft.width[unit.links] = self._draft.ways[new].widths[0]
-        for switch in unit.switches:
+        for switch in (touched := self._switches(at)):
             self._excess[switch] = self._need(switch, self._loads[switch])[0]
-        return unit.switches
+        return touched
 
     def _make_unit(self, at: int) -> _Unit:
         links, ends = self._by_unit[self._first[at] : self._first[at + 1]].tolist(), self._runs.ends
@@ -236,8 +261,7 @@ class Mender:
             for side in (0, 1)
             if (switch := ends.item(side, link)) >= 0
         ]
-        switches = [*dict.fromkeys([end[1] for end in own])]
-        return _Unit(links, own, switches, max(map(self._runs.steps.item, links)), set())
+        return _Unit(links, own, set())
 
     def _check(self, at: int, new: int) -> bool:
         """Whether the way fits the unit's bundles, and each of its switches and hosts takes it."""

@@ -119,11 +119,14 @@ class Outfitter:
         fixed = Counter[tuple[Line, int]]()
         for (line, phase), number in zip(table, kinds.size.tolist(), strict=True):
             fixed[laid.lines[line], phase] += number
-        phases = self._wanted.timed().of_rack.repeat(floor.gpus_per_rack).tolist()
-        gpus = [0] * len(self._worth)
-        for (cards, phase), number in Counter(zip(self._draft.cards, phases, strict=False)).items():
+        cards, gpus = self._draft.cards, [0] * len(self._worth)
+        phases = self._wanted.timed().of_rack.repeat(floor.gpus_per_rack)[: len(cards)]
+        kinds, table = distinct(cards, phases)
+        for _, (at, phase), number in sorted(
+            zip(kinds.example, table, kinds.size.tolist(), strict=True)
+        ):
             gpus[phase] += number
-            for card in cards:
+            for card in self._draft.card_sets[at]:
                 fixed[Line("nic", card), phase] += number
         for phase, part, number in cluster_extras(gpus, self._catalogue):
             fixed[Line("extra", part), phase] += number

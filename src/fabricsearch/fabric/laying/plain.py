@@ -25,9 +25,8 @@ def plain_draft(wanted: Wanted, runs: Runs, catalogue: Catalogue) -> Draft:
             continue
         links = runs.of_port[gpus, : sum(number for _, number in ports)]
         sets, choice = cheapest_cards(catalogue, ports, runs.steps[links])
-        for gpu, at in zip(gpus.tolist(), choice.tolist(), strict=True):
-            draft.cards[gpu] = sets[at]
         for at in np.unique(choice).tolist():
+            draft.give(gpus[choice == at], sets[at])
             for nic, gbps, own in host_cages(catalogue, ((ports, sets[at]),)):
                 table = links[choice == at][:, [port for _, port in own]]
                 draft.plug_in(table, nic)

@@ -347,7 +347,7 @@ class Search:
             rounded = draft_of(*answer, runs, catalogue, Style(is_spread, is_literal))
             self._effort.spend(len(runs.gbps) * _MS_A_LINK / 4)
             ways = [rounded.ways[at] for at in np.unique(rounded.way).tolist()]
-            key = (*ways, rounded.way.tobytes(), *rounded.cards, *map(tuple, rounded.models))
+            key = (*ways, rounded.way.tobytes(), *rounded.devices())
             for mixing in mixings if any(map(is_bundled, ways)) else mixings[:1]:
                 if (key, mixing) not in tried and not self._is_within(gap, floor):
                     tried.add((key, mixing))
@@ -362,7 +362,7 @@ class Search:
         deal, runs, catalogue = self._deal, self._runs, self._catalogue
         bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing, self._full)
         columns = draft.way.tobytes(), bundles.bundle.tobytes(), bundles.shape.tobytes()
-        if (key := (*columns, *draft.ways, *draft.cards, *map(tuple, draft.models))) in self._tried:
+        if (key := (*columns, *draft.ways, *draft.devices())) in self._tried:
             return
         self._tried.add(key)
         self._tries -= (tries := Mender(draft, runs, bundles, catalogue).mend(self._tries // 2))

@@ -49,12 +49,12 @@ def written(
     is_shared = (np.bincount(draft.cage).take(draft.cage) > 1) & ~is_cable[:hosts]
     lane[0, :hosts] = np.where(is_shared, draft.slot, -1)
     items = _items(outfit, deal, catalogue, campaign)
-    named = {cards: tuple(card.name for card in cards) for cards in {*draft.cards}}
+    named = [tuple(card.name for card in cards) for cards in draft.card_sets]
     return Order(
         catalogue.protocol,
         Places(*(each[wanted.racks :] for each in wanted.plan.places)),
         [model.name for model in outfit.models],
-        [*map(named.__getitem__, draft.cards)],
+        [*map(named.__getitem__, draft.cards.tolist())],
         [*names],
         Links(part, runs.steps, runs.phase, np.where(is_cable, -1, laid.assembly)),
         Ends(module, outfit.cage[laid.connector], lane, place * ~is_cable, laid.leg),

@@ -4,7 +4,7 @@ It goes by the quote's own lines, and shares no code with the pricing that chose
 """
 
 from collections import Counter, defaultdict
-from fractions import Fraction
+from math import lcm
 from typing import NamedTuple
 
 import numpy as np
@@ -122,16 +122,17 @@ def _check_switches(
     lanes = grouped(cages.of[in_switch], lane[in_switch])
     require(lanes.size() == 1, "two links have one port of a switch")
     node, model, gbps, cage, lane = (each[in_switch] for each in (node, model, gbps, cage, lane))
-    shares, ports = defaultdict[int, Fraction](Fraction), grouped(node, gbps)
+    ports, whole = grouped(node, gbps), lcm(*(n for s in quote.switches for n in s.ports.values()))
     columns = node[ports.first], model[ports.first], gbps[ports.first], ports.size()
     lasts = ports.most(cage), ports.most(np.maximum(lane, cages.size()[cages.of][in_switch] - 1))
     rows = zip(*(each.tolist() for each in (*columns, *lasts)), strict=True)
+    shares, sizes = defaultdict[int, int](int), [*map(cages_in, quote.switches)]
     for switch, own, speed, links, last_cage, last_lane in rows:
         name, most = (each := quote.switches[own]).name, each.ports.get(speed, 0)
-        if last_cage >= cages_in(each) or last_lane >= ceil_div(most, cages_in(each)):
+        if last_cage >= sizes[own] or last_lane >= ceil_div(most, sizes[own]):
             require(False, f"{name!r} has no lane {last_lane} of {speed}G in cage {last_cage + 1}")
-        shares[switch] += Fraction(links, most)
-    require(max(shares.values()) <= 1, "a switch has too few ports")
+        shares[switch] += links * whole // most
+    require(max(shares.values()) <= whole, "a switch has too few ports")
 
 
 def _reach_and_media(order: Order, quote: Hardware, gbps: Integers) -> tuple[Integers, Integers]:
