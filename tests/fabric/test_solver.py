@@ -10,7 +10,7 @@ import pytest
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.design import CableList
-from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.errors import Unbuildable, Undecided
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
@@ -232,10 +232,11 @@ def test_no_order_is_dearer_than_that_of_0_7_0(seed, earlier):
     assert cost_of(*case(seed, rich=True)) <= earlier
 
 
-@open_bug("shuffles-can-leave-a-wide-gap", raises=Unbuildable)
-def test_a_wiring_has_an_order_unless_its_price_proves_that_it_cannot():
+def test_a_wiring_has_an_order_unless_it_is_proved_that_it_cannot():
     values, genome = case(930319, rich=True)
-    assert price_of(values, genome) == inf or checked_order(genome, parsed(values))
+    with pytest.raises(Unbuildable, match="cannot seat every link") as refused:
+        checked_order(genome, parsed(values))
+    assert not isinstance(refused.value, Undecided)
 
 
 def test_the_odd_one_of_three_twins_is_priced_with_a_splitter():

@@ -17,8 +17,12 @@ class Unbuildable(InputError):
         self.limit, self.excess = limit, excess
 
     def __reduce__(self) -> tuple[type["Unbuildable"], tuple[object, ...]]:
-        return Unbuildable, (self.limit, str(self), self.excess)
+        return type(self), (self.limit, str(self), self.excess)
+
+
+class Undecided(Unbuildable):
+    """A search found neither an order nor a proof that there is none. This is never saved."""
 
 
 class SolverFault(RuntimeError):
-    """A solver failed, or its order failed the check. That says nothing of the wiring."""
+    """A solver failed or gave up, or its order failed the check. That is no verdict."""

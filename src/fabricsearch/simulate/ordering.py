@@ -8,7 +8,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.errors import SolverFault, Unbuildable
+from fabricsearch.fabric.errors import SolverFault, Unbuildable, Undecided
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import FaultyOrder
 from fabricsearch.fabric.order.fitted import Fitted
@@ -37,9 +37,9 @@ from fabricsearch.simulate.result import (
 
 
 def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue) -> Result:
-    """It is a failed one unless an order is found that keeps the limits.
+    """It is a failed one if it is proved that there is no order, or if its order breaks a limit.
 
-    An order that fails its check is the solver's fault and no verdict, so that raises SolverFault.
+    It raises SolverFault if the search gives up or its order fails the check, which is no verdict.
     """
     wiring = candidate.wiring
     result = Result(
@@ -47,11 +47,16 @@ def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue)
     )
     try:
         order = solve_order(candidate, catalogue, campaign)
-        check_limits(totals := check_order(order, wiring, campaign), campaign)
-    except FaultyOrder as fault:
+        totals = check_order(order, wiring, campaign)
+    except (FaultyOrder, Undecided) as fault:
         raise SolverFault(str(fault)) from fault
     except Unbuildable as refusal:
         return replace(result, outcome="failed", reason=str(refusal))
+    try:
+        check_limits(totals, campaign)
+    except Unbuildable as refusal:
+        doubt = ", in the best order that was found" * (not order.is_hopeless)
+        return replace(result, outcome="failed", reason=f"{refusal}{doubt}")
     layout = packed(order, wiring.graph)
     layout = layout if len(layout) <= MAX_LAYOUT_BYTES else b""
     result = with_totals(result, order, totals, layout, catalogue)

@@ -170,6 +170,12 @@ class Programmes:
         ]
         return own.in_shares(budget, models=Models(kinds.of, choices))
 
+    def with_alone(self, switch: int) -> Models:
+        """Return the usual models, in such a way that this switch is a class of its own."""
+        of, choices = self.models
+        own = np.where(np.arange(len(of)) == switch, len(choices), of)
+        return Models(own, [*choices, choices[of[switch]]])
+
     def each_model(self) -> Iterator[Models]:
         """With each model wherever it has the ports, those of the most cages first."""
         of, choices = self.models

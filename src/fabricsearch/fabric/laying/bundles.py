@@ -58,11 +58,17 @@ def is_bundled(way: Way) -> bool:
 
 
 def bundled(
-    draft: Draft, runs: Runs, tier: Integers, mixing: Mixing, full: Set[int] = frozenset()
+    draft: Draft,
+    runs: Runs,
+    tier: Integers,
+    mixing: Mixing,
+    full: Set[int] = frozenset(),
+    spreads: bool = False,
 ) -> Bundles:
     """All the links of a bundle are given the way of its longest.
 
-    Where legs can be shared at either of two switches, those that are `full` come first.
+    Where legs can be shared at either of two switches, those that are `full` come first. The links
+    that fill no connector are the shortest, or if it `spreads` them, go to each switch in turn.
     """
     alone, shapes = (
         np.arange(len(draft.way)),
@@ -99,7 +105,7 @@ def bundled(
                 and shapes[at][0][0] > 1
             )
             near = (
-                _blocks(runs, links, shapes[at], may_turn)
+                _blocks(runs, links, shapes[at], may_turn, spreads)
                 if is_between
                 else _in_hosts(draft, links)
             )
@@ -128,7 +134,7 @@ def _table(ends: Integers, group: Integers, width: int) -> Integers:
     return table
 
 
-def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> Integers:
+def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool, spreads: bool) -> Integers:
     """Return a row of ends for each connector on the near side, so that like ones fill an assembly.
 
     Each switch in turn takes the partners that have most peers in common with it, the nearest
@@ -155,12 +161,15 @@ def _blocks(runs: Runs, links: Integers, shape: Shape, may_turn: bool) -> Intege
         in_turn: Integers = longest[peers[:, None], team].max(axis=1).argsort(kind="stable")
         return peers[in_turn]
 
+    dropped = np.zeros(len(left), np.int64)
     for size in range(min(legs[0], far_width), 1, -1):
         for switch in range(left.shape[1]):
             while len(peers := _common(left, team := [switch], size, width)):
-                whole = by_length(team, peers)[len(peers) % width :]
+                peers = by_length(team, peers)
+                odd = dropped[peers].argsort(kind="stable")[: len(peers) % width]
+                dropped[peers[odd]] += spreads
                 for each in team:
-                    take(each, whole)
+                    take(each, np.delete(peers, odd))
     for switch in np.flatnonzero(left.any(axis=0)).tolist():
         take(switch, by_length([switch], np.arange(len(left)).repeat(left[:, switch])))
     turn = np.arange(len(taken)).repeat([len(peers) for _, peers in taken])

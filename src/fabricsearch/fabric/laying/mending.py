@@ -3,10 +3,14 @@
 A full switch with 7 copper and 9 optical links, four to a cage, needs five cages where it has four.
 So three of its copper links take the way of its longer ones. That may leave their other ends short,
 which are then mended in turn. A link goes back to a way that it has left only if a switch is stuck.
+
+A switch with odd numbers of links up and down leaves a lane dark in a bundle of each. One splitter
+can hold both links, so a mender that `splits` also offers those, and counts a freed lane as a gain.
 """
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import cache, cached_property, partial
 from typing import NamedTuple
 
@@ -22,6 +26,7 @@ from fabricsearch.fabric.sorting import numbered_rows, sorted_rows
 
 _MOST_TRIES, _TRIES_A_LINK = 400_000, 40
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
+_PARTS_OF_A_CAGE = 720_720
 _NO_PLUG = 2**20
 """The cages that are counted for a connector which a model cannot take."""
 
@@ -51,10 +56,30 @@ class _Unit(NamedTuple):
     """The ways that it has had."""
 
 
+def with_splitters(draft: Draft, catalogue: Catalogue) -> Draft | None:
+    """Return the draft with the way of every splitter of its media, or None if they have none."""
+    ways, media = catalogue.derived(Ways), {way.medium for way in draft.ways}
+    plugs = {
+        plug
+        for model in {model.name for own in draft.models for model in own}
+        for gbps in catalogue.cages[model].lanes
+        for plug in ways.in_switch(model, gbps)
+        if plug.medium in media
+    }
+    every = ways.between(own := tuple(plugs), own, 1, 1, 0, True)
+    if not (splitters := [way for way in every if max(way.widths) > 1 and not is_bundled(way)]):
+        return None
+    known = [*draft.ways, *(way for way in splitters if way not in draft.ways)]
+    return replace(draft, ways=known)
+
+
 class Mender:
     """Changes the ways of one draft."""
 
-    def __init__(self, draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue) -> None:
+    def __init__(
+        self, draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue, splits: bool = False
+    ) -> None:
+        self._splits = splits
         self._draft, self._runs, self._bundles, self._catalogue = draft, runs, bundles, catalogue
         self._ways, self._way = catalogue.derived(Ways), draft.way.tolist()
         links, hosts = np.arange(len(draft.way)), np.arange(len(draft.cage))
@@ -80,6 +105,8 @@ class Mender:
         self._models = [tuple(model.name for model in own) for own in draft.models]
         self._may_take = cache(self._check)
         self._excess = [self._need(at, load)[0] for at, load in enumerate(self._loads)]
+        self.short = self._short()
+        """The switches that lack cages in the draft as it stands."""
 
     def mend(self, allowed: int) -> int:
         """If any switch stays short, links then only get longer ways, which is dear but surer.
@@ -87,18 +114,26 @@ class Mender:
         Failing that too, it is left short, for another model to serve. It tries a unit in another
         way only so often as is `allowed`, and returns how often it did.
         """
-        self._tries = most = min(allowed // 2, _MOST_TRIES, _TRIES_A_LINK * len(self._way))
+        most = min(allowed // 2, _MOST_TRIES, _TRIES_A_LINK * len(self._way))
+        self._tries = most = allowed if self._splits else most
         self._settle()
-        self._draft.way, spent = np.array(self._way), most - self._tries
-        if max(self._excess) <= 0:
+        self._draft.way, spent, self.short = np.array(self._way), most - self._tries, self._short()
+        if not self.short or self._splits:
             return spent
         width, self._only_lengthens, self._tries = self._draft.width.copy(), True, most
         self._settle()
         if max(self._excess) > 0:
             self._draft.width = width
         else:
-            self._draft.way = np.array(self._way)
+            self._draft.way, self.short = np.array(self._way), []
         return spent + most - self._tries
+
+    def free_cages(self) -> int:
+        """Return those of all switches together."""
+        return -sum(min(0, excess) for excess in self._excess)
+
+    def _short(self) -> list[int]:
+        return [switch for switch, excess in enumerate(self._excess) if excess > 0]
 
     def _settle(self) -> None:
         queue = deque(at for at, excess in enumerate(self._excess) if excess > 0)
@@ -116,8 +151,11 @@ class Mender:
                 queue.append(switch)
 
     def _need(self, switch: int, load: Load) -> _Lack:
-        """The cages that it lacks on its best model, which are negative if some are free, and then
-        its connectors, and the media that leave a cage partly used."""
+        """Return the cages that it lacks on its best model, which are negative if some are free.
+
+        Then come its connectors, and the media that leave a cage partly used. If it `splits`, the
+        lanes that it fills take the connectors' place, and partly used splitters count too.
+        """
         held = frozenset([each for each in load.items() if each[1]])
         return self._cages(self._models[switch], held)
 
@@ -136,7 +174,11 @@ class Mender:
             new = -(min(0, free[medium] - number) // size) if size else 0
             free[medium] += new * size - number * bool(size)
             cages += new if size else number * _NO_PLUG
-        return cages, sum(connectors.values()), sum(map(bool, free.values()))
+        loose = sum(map(bool, free.values()))
+        if not self._splits:
+            return cages, sum(connectors.values()), loose
+        filled = sum(n * _PARTS_OF_A_CAGE // (s.size * s.width or 1) for s, n in seats.items())
+        return cages, filled, loose + sum(bool(n % seat.width) for seat, n in seats.items())
 
     def _seat_of(self, model: str, end: _End) -> _Seat:
         (at, side), sorts = end, self._sorts

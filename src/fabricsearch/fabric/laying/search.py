@@ -2,7 +2,7 @@
 
 The pooled answer is rounded to a draft, whose switches are mended until their cages suffice. That
 order is the start, and the fallback. If the exact programme is small enough, it then looks for a
-cheaper one, and raises the floor.
+cheaper one, and raises the floor. Only an infinite floor proves that there is no order.
 """
 
 from collections.abc import Iterator
@@ -18,10 +18,10 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.laying.answers import Allows, Answer, Effort, Programmes, only
-from fabricsearch.fabric.laying.bundles import Mixing, bundled, is_bundled, slimmed
+from fabricsearch.fabric.laying.bundles import Bundles, Mixing, bundled, is_bundled, slimmed
 from fabricsearch.fabric.laying.connectors import connected
 from fabricsearch.fabric.laying.draft import Draft, Runs, Style, draft_of
-from fabricsearch.fabric.laying.mending import Mender
+from fabricsearch.fabric.laying.mending import Mender, with_splitters
 from fabricsearch.fabric.laying.outfit import Outfitter
 from fabricsearch.fabric.laying.plain import plain_draft
 from fabricsearch.fabric.laying.writing import written
@@ -50,10 +50,15 @@ _FEW_LINKS = 4096
 """With more, an order that is near enough is not improved on."""
 _MOST_CHOICES = 4000
 """If hosts have more, even the pooled programme can take minutes. A plain quote does without it."""
+_WORK_OF_A_PROOF, _MOST_SINGLED_OUT = 1_200_000, 3
 _MOST_COOLINGS = 4
 _OVERSHOOTS = 0.0005, 0.002, 0.005, 0.015
 _TRIES = 2_000_000
 """For the mending of all drafts. Each may take half of those that are left."""
+_SPLIT_TRIES, _SPLIT_TRIES_A_LINK = 4_000_000, 200
+"""The same for mending with splitters, which takes nothing from the effort of other starts."""
+_DARK_LANES_A_CAGE = 4
+"""A splitter moves a dark lane to another switch, so that is tried only if there is room."""
 _EFFORT, _RESERVE = 20_000, 13_000
 """Once its effort is spent, a search that has an order ends. The reserve is for one far off."""
 _MS_A_LINK, _MS_A_TRY, _MS_A_STEP, _MS_AN_OUTFIT = 0.01, 0.01, 0.006, 20
@@ -83,11 +88,15 @@ class Search:
         worth = deal.wanted.timed().worth
         self._for_moves = per_move * float(sum(n * w for n, w in zip(moves, worth, strict=True)))
         self._limits = budget_of(campaign.limits)
-        self._budget = budget_of(campaign.limits, per_move * sum(moves))
+        self._budget = allowed = budget_of(campaign.limits, per_move * sum(moves))
+        self._most_cost = inf
+        """No order whose present cost is higher keeps the limits."""
         if not deal.rollout:  # The cheapest order is also the nearest to a limit on cost.
             self._budget = self._budget._replace(cost=None)
             if not catalogue.has_running_costs:
                 self._budget = self._budget._replace(order=None)
+            pairs = zip(allowed, self._budget, strict=True)
+            self._most_cost = min((n for n, kept in pairs if n != kept), default=inf)
         self._leanest = self._budget
         """For when the limit on the order is not kept, so that a refusal gives the least."""
         if self._budget.order is not None:
@@ -96,9 +105,14 @@ class Search:
         self._programmes, self._is_tight = Programmes(sited, catalogue, self._effort), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
         self._best: Found | None = None
+        self._is_impossible = False
+        """Whether it is proved that there is no order at all, so that none need be sought."""
         self._tries = _TRIES
+        self._split_tries = min(_SPLIT_TRIES, _SPLIT_TRIES_A_LINK * len(runs.gbps))
         self._full = set[int]()
         """The switches that bundles favour, once it is clear that no order is found otherwise."""
+        self._singled_out = set[int]()
+        """The kinds of switch of which one has been stated alone, in search of a proof."""
         self._tried, self._solved = set[object](), set[tuple[int, bool]]()
         self._parts = set[PartKey]()
         """Those that any answer so far has used."""
@@ -111,6 +125,11 @@ class Search:
     @cached_property
     def _pooled(self) -> Answer | None:
         return self._programmes.in_shares(self._budget)
+
+    @property
+    def is_hopeless(self) -> bool:
+        """Whether it is proved that no order of its own keeps the limits."""
+        return self.floor == inf or self.floor > self._most_cost + ROUNDING
 
     def improve(self, best: Found | None) -> Found | None:
         """The better of that and its own."""
@@ -131,7 +150,39 @@ class Search:
                 break
         if self._pooled:
             self._solve_exactly()
+            self._decide()
         return self._best
+
+    def _decide(self) -> None:
+        """While no order keeps the limits, look for any that does, or a proof that none can."""
+        for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
+            if self.is_hopeless or self._ceiling() < inf:
+                return
+            if statement := self._programmes.stated(self._budget, "exact", allows, None, True):
+                values, floor, _ = statement.programme.any_in_whole(_WORK_OF_A_PROOF)
+                if values:
+                    self._effort.left, self._tries = _EFFORT, _TRIES
+                    self._realise(Answer(statement, values), 0)
+                elif floor == inf and not allows:
+                    self.floor = inf
+
+    def _single_out(self, short: list[int]) -> bool:
+        """Return whether it is proved that one of these lacks cages, whatever the others take.
+
+        It is stated alone and in whole numbers. All others stay pooled, so that takes little.
+        """
+        for switch, kind in zip(
+            short, self._deal.wanted.switches.kind[short].tolist(), strict=True
+        ):
+            if kind in self._singled_out or len(self._singled_out) == _MOST_SINGLED_OUT:
+                continue
+            self._singled_out.add(kind)
+            alone = self._programmes.with_alone(switch)
+            statement = self._programmes.stated(Budget(), "pooled", None, alone, True)
+            is_small = statement and len(statement.programme.cost) <= _FEW_VARIABLES
+            if statement and is_small and statement.programme.any_in_whole(_WORK).floor == inf:
+                return True
+        return False
 
     def _lay_plainly(self, price: Price) -> None:
         """With all the cables. If that is far off, without ever more of the shortest."""
@@ -358,15 +409,34 @@ class Search:
                         return
 
     def _lay(self, draft: Draft, mixing: Mixing) -> None:
-        """Bundle, mend and outfit a draft. Its shuffles as they are may reach a discount."""
+        """Bundle, mend and outfit a draft. If switches stay short, splitters are tried too."""
         deal, runs, catalogue = self._deal, self._runs, self._catalogue
-        bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing, self._full)
+        tier, fresh = deal.wanted.compact.tier, replace(draft, width=draft.width.copy())
+        bundles = bundled(draft, runs, tier, mixing, self._full)
         columns = draft.way.tobytes(), bundles.bundle.tobytes(), bundles.shape.tobytes()
         if (key := (*columns, *draft.ways, *draft.devices())) in self._tried:
             return
         self._tried.add(key)
-        self._tries -= (tries := Mender(draft, runs, bundles, catalogue).mend(self._tries // 2))
+        mender = Mender(draft, runs, bundles, catalogue)
+        self._tries -= (tries := mender.mend(self._tries // 2))
         self._effort.spend(tries * _MS_A_TRY + len(runs.gbps) * _MS_A_LINK)
+        self._outfit(draft, bundles)
+        if not (short := mender.short) or self._is_within(FAR_OFF):
+            return
+        if not self._best and len(runs.gbps) > _FEW_LINKS and self._single_out(short):
+            self.floor, self._is_impossible = inf, True
+            return
+        may_split = self._split_tries > 0 and mender.free_cages() * _DARK_LANES_A_CAGE >= len(short)
+        if may_split and (split := with_splitters(fresh, catalogue)):
+            bundles = bundled(split, runs, tier, mixing, self._full, spreads=True)
+            mender = Mender(split, runs, bundles, catalogue, splits=True)
+            self._split_tries -= mender.mend(self._split_tries // 2 + 1)
+            if len(mender.short) < len(short):
+                self._outfit(split, bundles)
+
+    def _outfit(self, draft: Draft, bundles: Bundles) -> None:
+        """Give a mended draft its devices. Its shuffles as they are may reach a discount."""
+        deal, runs, catalogue = self._deal, self._runs, self._catalogue
         slim = slimmed(draft, runs, bundles, catalogue)
         may_pay = (catalogue.discounts or catalogue.discounted) and (slim.way != draft.way).any()
         for own in [slim, draft][: 1 + bool(may_pay)]:
@@ -395,11 +465,13 @@ class Search:
         return best.cost if best and is_kept else inf
 
     def _is_within(self, gap: float, floor: float = 0) -> bool:
+        if self._best and self._best.cost_over and not self.is_hopeless:
+            gap = 0  # A little less may keep the limit.
         return inf > self._ceiling() <= max(floor, self.floor) * (1 + gap) + ROUNDING
 
     def _is_done(self, gap: float) -> bool:
         is_spent = self._effort.left <= _RESERVE * self._is_within(FAR_OFF)
-        return self._is_within(gap) or (is_spent and self._ceiling() < inf)
+        return self._is_impossible or self._is_within(gap) or (is_spent and self._ceiling() < inf)
 
     def _present_cost(self, price: Price) -> float:
         """That of its parts and the moves."""

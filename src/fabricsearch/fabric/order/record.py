@@ -61,3 +61,5 @@ class Order(NamedTuple):
     """No order of this placing that keeps the limits costs less."""
     is_optimal: bool
     """Whether it is proved to be the cheapest of those."""
+    is_hopeless: bool = False
+    """Whether it is proved that there are none. Such an order is never stored."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
-from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.errors import Unbuildable, Undecided
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.laying.draft import runs_of
 from fabricsearch.fabric.laying.search import FAR_OFF, ROUNDING, Found, Search
@@ -25,33 +25,42 @@ def solve_order(
     """The cheapest order that is found, for one offer's campaign and its catalogue.
 
     It keeps the candidate's delays and moves of cables. If none keeps the limits on cost and
-    power, it is the nearest to them. Raises Unbuildable if none is found at all.
+    power, it is the nearest to them. Raises Unbuildable if it is proved that there is none at all,
+    and Undecided if the search ends with neither an order nor a proof.
     One that `is_rough` stops within a few percent of its floor, for far less work, and is not kept.
     """
     assert candidate.sited
-    if not (solved := [] if is_rough else candidate.sited.solved):
-        best: Found | None = None
-        for sited in chain([candidate.sited], _other_placings(candidate, catalogue, campaign)):
-            if best and sited.deal.rank.present_cost * (1 + FAR_OFF) >= best.cost:
-                continue
-            own = _solved(sited, candidate.wiring.graph, catalogue, campaign, is_rough)
-            best = own if own and not (best and best[:3] <= own[:3]) else best
-            if best and best.cost <= candidate.sited.deal.rank.present_cost * (1 + FAR_OFF):
-                break
-        solved += [best.order] if best else []
-    if not solved:
-        raise Unbuildable(
-            "switch_ports",
-            "no way was found to seat every link in the switches' cages: its links do not meet as "
-            "the quote's shuffles need, or too many media share its full switches",
-        )
-    return solved[0]
+    if solved := [] if is_rough else candidate.sited.solved:
+        return solved[0]
+    best: Found | None = None
+    is_hopeless, price = True, candidate.sited.deal.rank.present_cost
+    for sited in chain([candidate.sited], _other_placings(candidate, catalogue, campaign)):
+        if best and sited.deal.rank.present_cost * (1 + FAR_OFF) >= best.cost:
+            continue
+        own, has_proof = _solved(sited, candidate.wiring.graph, catalogue, campaign, is_rough)
+        best = own if own and not (best and best[:3] <= own[:3]) else best
+        is_hopeless &= has_proof
+        if best and best.cost <= price * (1 + FAR_OFF):
+            break
+    if best:
+        solved.append(best.order._replace(is_hopeless=is_hopeless and any(best[:2])))
+        return solved[0]
+    why = "its links do not meet as the quote's shuffles need, or too many media share its switches"
+    if is_hopeless:
+        raise Unbuildable("switch_ports", f"its full switches' cages cannot seat every link: {why}")
+    raise Undecided(
+        "switch_ports",
+        "no way was found to seat every link in its full switches' cages, though one may exist",
+    )
 
 
 def _solved(
     sited: Sited, graph: Graph, catalogue: Catalogue, campaign: Campaign, is_rough: bool
-) -> Found | None:
-    """Protocols go from the lowest floor up, so most of the rest need no search."""
+) -> tuple[Found | None, bool]:
+    """Return the best order, and whether it is proved that none keeps the limits.
+
+    Protocols go from the lowest floor up, so most of the rest need no search.
+    """
     runs = runs_of(wanted := sited.deal.wanted, graph, catalogue)
     searches = [
         Search(sited, runs, each, campaign, is_rough) for each in protocols_for(wanted, catalogue)
@@ -59,12 +68,14 @@ def _solved(
     best = None
     for search in sorted(searches, key=lambda each: each.floor):
         best = search.improve(best)
+    is_hopeless = all(search.is_hopeless for search in searches)
     if not best:
-        return None
+        return None, is_hopeless
     floor = min(search.floor for search in searches)
     is_optimal = not any(best[:2]) and best.cost <= floor + ROUNDING
     floor = best.cost if is_optimal else min(floor, best.cost)
-    return best._replace(order=best.order._replace(floor=int(floor), is_optimal=is_optimal))
+    order = best.order._replace(floor=int(floor), is_optimal=is_optimal)
+    return best._replace(order=order), is_hopeless
 
 
 def _other_placings(

@@ -188,6 +188,11 @@ class Programme:
         is_below = found.objective_function_value < below
         return Whole(values.__getitem__ if is_below else None, floor, steps * len(self.cost))
 
+    def any_in_whole(self, work: int) -> Whole:
+        """Forget the cost, and look for any answer. An infinite floor proves that there is none."""
+        self.cost = [0.0] * len(self.cost)
+        return self.in_whole(work)
+
     def _solver(self, **options: str | float) -> Highs:
         solver, rows, size = Highs(), self._rows, len(self.cost)  # type: ignore[no-untyped-call]
         for name, value in {"output_flag": False, "threads": 1, **options}.items():
