@@ -40,6 +40,7 @@ from tests.fabric.campaigns import (
 )
 from tests.fabric.site_checker import FORMATS, check_exports
 from tests.open_bugs import open_bug
+from validation.quotes.properties import checked_order
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "halls.yaml"
 HALLS = yaml.safe_load(EXAMPLE.read_text())
@@ -303,7 +304,6 @@ def test_the_cheapest_switch_that_the_racks_can_hold_is_bought(bulk, network_rac
     check_exports(values, exported(campaign, candidate))
 
 
-@open_bug("a-site-that-only-just-fits-is-refused", raises=Unbuildable)
 def test_switches_are_placed_if_any_sharing_of_the_racks_holds_them():
     """Each of two racks of 11 U has room for a leaf of 4 U and a spine of 7 U."""
     site = {"halls": halls(1, network_racks=2), "server_rack": {"u": 0}, "network_rack": {"u": 11}}
@@ -315,6 +315,44 @@ def test_switches_are_placed_if_any_sharing_of_the_racks_holds_them():
     rows += [f"leaf{n % 2},spine{n // 2},400" for n in range(4)] + ["spine0,spine1,400"] * 8
     quote = parsed(stated(site, 8, hardware={"switches": switches}, lossless_classes=0))
     assemble(CableList("\n".join(["a,b,gbps", *rows]), literal=True), quote)
+
+
+def tight_site(sizes, racks, room_u):
+    """Each leaf has one GPU's server, and a model of its own height. They form a ring."""
+    site = {"halls": halls(len(sizes), network_racks=racks), "server_rack": {"u": 0}}
+    switches = [
+        {"name": f"{u} U", "price": u, "ports": {400: 9 + u}, "height_u": u} for u in {*sizes}
+    ]
+    rows = []
+    for leaf, u in enumerate(sizes):
+        rows += [f"gpu{8 * leaf + at % 8},leaf{leaf},400" for at in range(7 + u)]
+        rows += [f"leaf{leaf},leaf{(leaf + 1) % len(sizes)},400"]
+    nics = [{"name": "nic", "ports": 2, "gbps": 400, "price": 1}]
+    values = stated(
+        site | {"network_rack": {"u": room_u}},
+        8 * len(sizes),
+        {"servers_per_rack": 1, "port_pairing": "best", "host_gbps": 800},
+        {"switches": switches, "nics": nics},
+        lossless_classes=0,
+    )
+    return CableList("\n".join(["a,b,gbps", *rows]), literal=True), parsed(values)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "racks", "room_u"),
+    [
+        ((4, 4, 4, 7, 7, 7), 3, 11),
+        ((3, 3, 3, 3, 4, 4), 2, 10),
+        pytest.param(
+            (2, 2, 3, 4, 4, 5),
+            2,
+            10,
+            marks=open_bug("a-site-that-only-just-fits-is-refused", raises=Unbuildable),
+        ),
+    ],
+)
+def test_switches_fill_every_rack_to_the_top(sizes, racks, room_u):
+    assert checked_order(*tight_site(sizes, racks, room_u))
 
 
 def test_leaves_and_pods_begin_again_in_each_of_unequal_halls():

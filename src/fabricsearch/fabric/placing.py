@@ -8,6 +8,7 @@ import numpy as np
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import Floor, Grid, Places, Rows, Size, distance_mm, stock_steps
 from fabricsearch.fabric.numbering import Groups, ascending, groups_of
+from fabricsearch.fabric.packing import ANY_HALL, NO_QUOTAS, Items, Quotas, quotas_for
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.loops import loop
@@ -46,6 +47,8 @@ class _Racks(NamedTuple):
     planes: int
     moves: Places
     taken: Switches
+    quotas: Quotas
+    """They are empty unless the nearest racks have left no room."""
 
 
 class _Halls(NamedTuple):
@@ -68,7 +71,8 @@ def place(
     Only switches that face GPUs may stand in server racks. Those whose neighbours are closest
     together choose first, so that a top-of-rack switch gets its own rack. One that joins halls goes
     to the hall where its cables are shortest, or to each in turn if that would overfill a route.
-    Raises Unbuildable if the site has no room.
+    If one then finds no room, the racks are first shared out by size. Raises Unbuildable if that
+    finds none either.
     """
     if switches is None:
         nothing = np.zeros(len(tier), np.int32)
@@ -103,16 +107,31 @@ def _places(
     tallest = floor.switch_u if floor.is_uniform else int(switches.u.max())
     rows, depth, margin = _extent(tier, floor, tallest)
     moves = _moves_by_distance(*grid[:3], rows, depth)
-    taken = Switches(*np.zeros((3, len(grid.hall) * (grid.racks_per_row + 2 * margin)), np.int32))
     planes = int(switches.plane.max()) + 1 if site else 1
-    racks = _Racks(floor.rows, floor.server_rack, floor.network_rack, margin, planes, moves, taken)
-    by_hall = np.zeros(len(floor.halls), np.int32), np.zeros(len(floor.halls), np.int64)
-    halls = _Halls(not site or site.leaves_stay_in_hall, in_turn, *by_hall)
-    places, left = _place_tiers(
-        floor.server_racks, tier, grid, switches, racks, halls, below, trunks
-    )
+    keeps_leaves = not site or site.leaves_stay_in_hall
+
+    def placed(quotas: Quotas) -> tuple[Places, int]:
+        slots = len(grid.hall) * (grid.racks_per_row + 2 * margin)
+        taken = Switches(*np.zeros((3, slots), np.int32))
+        room = floor.server_rack, floor.network_rack
+        racks = _Racks(floor.rows, *room, margin, planes, moves, taken, quotas)
+        by_hall = np.zeros(len(floor.halls), np.int32), np.zeros(len(floor.halls), np.int64)
+        halls = _Halls(keeps_leaves, in_turn, *by_hall)
+        return _place_tiers(floor.server_racks, tier, grid, switches, racks, halls, below, trunks)
+
+    places, left = placed(NO_QUOTAS)
+    if left < 0:
+        return places
+    refusal = _no_room(floor, switches, tier, left - floor.racks, int(places.row[left]))
+    if site and refusal.limit == "network_racks":
+        hall, leaves = np.full(len(tier), ANY_HALL), np.flatnonzero(tier == 1)
+        if keeps_leaves and len(floor.halls) > 1:
+            rack = trunks.low[below.members[below.first[floor.racks + leaves]]]
+            hall[leaves] = grid.hall[floor.server_racks.row[rack]]
+        if quotas := quotas_for(Items(*switches, hall, tier == 1), floor, margin):
+            places, left = placed(quotas)
     if left >= 0:
-        raise _no_room(floor, switches, tier, left - floor.racks, int(places.row[left]))
+        raise refusal
     return places
 
 
@@ -347,7 +366,9 @@ def _take_nearest(
     wanted = places.row[node] * width + places.column[node] + racks.margin
     memo = 2 * (wanted * racks.planes + plane)
     is_smaller = u < switches.u[tried[memo + 1]] or watts < switches.watts[tried[memo + 1]]
-    first, end = 0 if is_smaller else tried[memo], moves * min(2, racks.planes)
+    sort, quota = racks.quotas
+    sorts = len(quota) // len(taken.u)
+    first, end = 0 if is_smaller or sorts else tried[memo], moves * min(2, racks.planes)
     tried[memo], tried[memo + 1] = end, switch
     for turn in range(first, end):
         move = turn if turn < moves else turn - moves
@@ -362,12 +383,16 @@ def _take_nearest(
         room = racks.server_rack if number < 0 else racks.network_rack
         if taken.u[rack] + u > room.u or taken.watts[rack] + watts > room.watts:
             continue
+        if sorts and not quota[rack * sorts + sort[switch]]:
+            continue
         is_free = not taken.u[rack] and (number < 0 or turn >= moves)
         if is_free or plane == (taken.plane[rack] if taken.u[rack] else number % racks.planes):
             places.row[node], places.column[node], tried[memo] = row, column, turn
             taken.u[rack] += u
             taken.watts[rack] += watts
             taken.plane[rack] = plane
+            if sorts:
+                quota[rack * sorts + sort[switch]] -= 1
             return True
     return False
 

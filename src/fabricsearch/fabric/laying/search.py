@@ -96,7 +96,9 @@ class Search:
             if not catalogue.has_running_costs:
                 self._budget = self._budget._replace(order=None)
             pairs = zip(allowed, self._budget, strict=True)
-            self._most_cost = min((n for n, kept in pairs if n != kept), default=inf)
+            self._most_cost = min(
+                (n for n, kept in pairs if n is not None and kept is None), default=inf
+            )
         self._leanest = self._budget
         """For when the limit on the order is not kept, so that a refusal gives the least."""
         if self._budget.order is not None:
