@@ -2,7 +2,6 @@
 
 from collections import Counter
 from fractions import Fraction
-from math import inf
 from random import Random
 
 import pytest
