@@ -10,6 +10,8 @@ Cause: every message of an all-to-all was as large as the busiest GPU's. That is
 Fix: the all-to-all has the size of the other experts' messages, and a second round has what the hot expert's have beyond that. Two rounds in turn are what fair sharing gives: all messages go on at one rate until the small ones have ended.
 The second round is plain pairs, from the hot GPU to each other member. Under `deepep` all the members in its server are hot. Where members relay, each pair ends on the sender's rail, so rails that nothing joins still have routes.
 
+Where a group straddles racks, the other rack may lack the sender's place. The pair then ends on the member whose distance from that place has most factors of two. The greatest common divisor with 72 was a wrong guess: it prefers 36 to 8, which left eight rails with no route.
+
 An earlier look had rejected plain pairs, as they would either cross rails or miss the one NIC that limits. It had moved the hot GPU's end onto the other's rail. Moving the other end has neither fault, and needs no new kind of load in either simulator.
 
 These are fine scores of the packed step in seconds, for 1,024 GPUs in groups of 64, under `spray`, with no overlap:

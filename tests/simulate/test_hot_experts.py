@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.workload.costs import workload_costs
 from tests.simulate.failure_cases import PACKED, trials_of
 from tests.simulate.test_tenants import MODEL, MOE
@@ -58,3 +60,15 @@ def test_the_simulators_agree_with_their_twins_on_a_hot_expert_s_traffic(seed):
     assert max(twin.differences(ScreenCase(campaign, graph)).values()) <= twin.TOLERANCE
     case = Case(campaign, graph, dice.choice([None, 0]))
     assert case.fine_s() - case.least_s == pytest.approx(twin_s(case) - case.least_s, rel=0.01)
+
+
+@pytest.mark.parametrize("dispatcher", ["alltoall", "deepep"])
+@pytest.mark.parametrize("rails", [2, 4, 8])
+def test_a_group_that_straddles_racks_keeps_to_its_rails(rails, dispatcher):
+    """The other rack's part of a group may lack the hot GPU's place, but has its rail."""
+    job = {"model": JOB["model"], "parallel": {"ep": 64}, "global_batch": 576}
+    job |= {"dispatcher": dispatcher, "expert_imbalance": 4}
+    cluster = {"gpus_per_server": 72, "hosts_out": 0, "scattered_share": 0}
+    evaluator = Evaluator(small_campaign(576, job, 512, nics=((1, 400),), **cluster))
+    candidate = evaluator.prepare(Genome((Attached(400, 576 // rails, stride=rails),)))
+    assert evaluator.score(candidate, "screen").networks == rails

@@ -89,10 +89,12 @@ class Experts(Parallelism):
 def _on_rails(senders: Gpus, receivers: Gpus, size: int) -> Gpus:
     """For each receiver in another server, the one there that most surely has its row's rail.
 
-    GPUs share a rail if the number of rails divides the distance between their places.
+    GPUs share a rail if the number of rails divides the distance between their places. That
+    number is mostly a power of two, so those divisors count first.
     """
     begins = np.diff(receivers // size, prepend=-1) != 0
-    merit = np.gcd(receivers - senders, size) * size + (size - 1 - receivers % size)
+    shared = np.gcd(receivers - senders, size).astype(np.int64)
+    merit = ((shared & -shared) * size + shared) * size + (size - 1 - receivers % size)
     best = np.maximum.reduceat(merit.ravel(), np.flatnonzero(begins))
     place = size - 1 - best[begins.cumsum() - 1].reshape(receivers.shape) % size
     is_near = receivers // size == senders // size
