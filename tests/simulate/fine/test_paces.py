@@ -2,7 +2,13 @@ import numba
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.fine.pacing.contention import OVERLOAD, contention_of, most_overloaded
+from fabricsearch.simulate.fine.pacing.contention import (
+    OVERLOAD,
+    contention_of,
+    most_overloaded,
+    note_peaks,
+    set_paces,
+)
 from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.sharing.dense import add_resource, empty_table, solve
@@ -49,6 +55,13 @@ def test_paces_are_those_of_the_plain_solver():
         np.testing.assert_allclose(paces[active], expected, tolerance, err_msg=str(seed))
 
 
+@numba.njit
+def check_all(contention, active, paces, passed, peak):
+    faster = set_paces(contention, active, len(active), paces, passed)
+    note_peaks(contention, active, len(active), faster, peak)
+    return most_overloaded(contention, active, len(active), faster)[0]
+
+
 @pytest.mark.parametrize("pace", [0.2, 0.5, 1.0])
 def test_skipping_vectors_finds_what_reading_them_all_does(pace):
     for seed in range(200):
@@ -56,8 +69,24 @@ def test_skipping_vectors_finds_what_reading_them_all_does(pace):
         contention = contention_of(Loads(*uses_with_caps(usage), weight, weight))
         paces, peak = pace / np.maximum(weight, 1), np.zeros(contention.usage.shape[1], np.float32)
         loads = sum(np.float32(paces[t]) * usage[t] for t in active)
-        column = most_overloaded(contention, active, len(active), paces, peak[:0])[0]
+        column = check_all(contention, active, paces, np.zeros_like(paces), peak)
         found = NONE if column == NONE else contention.resource[column]
         assert found == (loads.argmax() if loads.max() > np.float32(OVERLOAD) else NONE)
-        most_overloaded(contention, active, len(active), paces, peak)
         assert (peak[: len(contention.resource)] == loads[contention.resource]).all()
+
+
+def test_reading_only_what_faster_transfers_use_finds_the_same_overload_and_peaks():
+    overloads = 0
+    for seed in range(400):
+        usage, weight, active = random_case(seed, 640)
+        contention = contention_of(Loads(*uses_with_caps(usage), weight, weight))
+        random, none = np.random.default_rng(seed), np.zeros_like(weight)
+        passed, peak = none.copy(), np.zeros(contention.usage.shape[1], np.float32)
+        passed[active] = 1 / max(1.0, usage[active].sum(axis=0).max())
+        assert check_all(contention, active, passed, none, peak) == NONE
+        paces, every = passed * random.choice([0.9, 1, 1, 2], len(passed)), peak.copy()
+        column = check_all(contention, active, paces, passed, peak)
+        assert column == check_all(contention, active, paces, none, every)
+        assert (peak == every).all()
+        overloads += column != NONE
+    assert overloads > 100

@@ -2,7 +2,7 @@
 
 A transfer's pace is its rate over the rate that it has alone. Columns are read a vector at a time,
 and most vectors not at all: if each transfer's greatest usage in one would overload nothing,
-neither does any column of it.
+neither does any column of it. Nor is a vector read unless one of its transfers has become faster.
 """
 
 from typing import NamedTuple
@@ -22,7 +22,6 @@ from fabricsearch.kernels.lanes import (
 )
 from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.fine.routes.loads import Loads
-from fabricsearch.simulate.routing.keys import whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.dense import Variables
 from fabricsearch.simulate.sharing.problem import Uses
@@ -46,9 +45,9 @@ class Contention(NamedTuple):
     most: Singles
     """The same, with the greatest usage of each vector in the place of a column."""
     pace: Singles
-    """Room for those of the transfers under way, as is the next."""
-    present: Variables
-    """Those that use some of the columns at hand."""
+    """Those of the transfers under way."""
+    faster: Variables
+    """Room for the transfers that have become faster."""
 
 
 def contention_of(loads: Loads) -> Contention:
@@ -124,34 +123,69 @@ def _tabulate(busy_s: Uses, column: Indices, contention: Contention) -> None:
             contention.most[transfer, vector] = greatest(lanes_at(row, vector * SINGLES))
 
 
-@kernel
-def most_overloaded(
-    contention: Contention, active: Variables, count: int, paces: Floats, peak: Singles
-) -> tuple[int, int]:
-    """The first column with the greatest overload or NONE, and the vectors that were read.
+@inner_kernel
+def set_paces(
+    contention: Contention, active: Variables, count: int, paces: Floats, passed: Floats
+) -> int:
+    """Take these paces for the next checks. Returns how many are above those that last `passed`.
 
-    If there is a `peak`, each column's is raised to its load instead.
+    Only a column that one of those transfers uses can now have a greater load than it had then.
     """
-    (_, _, usage, most, pace, present), zero = contention, repeated(np.float32(0))
-    worst, column, read = np.float32(0 if len(peak) else OVERLOAD), NONE, 0
-    for group in range(0, most.shape[1], SINGLES):
-        users, bounds = whole(0), zero
-        for place in range(count):
-            own = active[place]
-            pace[np.uint32(users)], present[np.uint32(users)] = paces[own], own
-            greatest_usage = lanes_at(most[own], group)
-            bounds = bounds + repeated(np.float32(paces[own])) * greatest_usage
-            users += (greatest_usage > zero) != 0
-        doubted, read = bounds > repeated(worst), read + count
+    faster = 0
+    for place in range(count):
+        own = contention.faster[np.uint32(faster)] = active[place]
+        contention.pace[place], faster = paces[own], faster + (paces[own] > passed[own])
+    return faster
+
+
+@inner_kernel
+def most_overloaded(
+    contention: Contention, active: Variables, count: int, faster: int
+) -> tuple[int, int]:
+    """The first column with the greatest overload or NONE, and the vectors that were in doubt."""
+    worst, column, read = np.float32(OVERLOAD), NONE, 0
+    for group in range(0, contention.most.shape[1], SINGLES):
+        doubted = _loads(contention.most, group, active, count, contention.pace) > repeated(worst)
+        read += count * (1 + _bit_count(doubted))
+        doubted &= _used_by_faster(contention, faster, group) if doubted else 0
         while doubted:
             first, doubted = (group + lowest_bit(doubted)) * SINGLES, doubted & (doubted - 1)
-            loads, read = _loads(usage, first, present, users, pace), read + count
-            if len(peak):
-                put(peak, first, higher(loads, lanes_at(peak, first)))
-            elif loads > repeated(worst):
+            loads = _loads(contention.usage, first, active, count, contention.pace)
+            if loads > repeated(worst):
                 worst = greatest(loads)
                 column = first + lowest_bit(loads == repeated(worst))
     return column, read
+
+
+@inner_kernel
+def note_peaks(
+    contention: Contention, active: Variables, count: int, faster: int, peak: Singles
+) -> None:
+    """Raise each column's to its load."""
+    for group in range(0, contention.most.shape[1], SINGLES):
+        used = _used_by_faster(contention, faster, group)
+        while used:
+            first, used = (group + lowest_bit(used)) * SINGLES, used & (used - 1)
+            loads = _loads(contention.usage, first, active, count, contention.pace)
+            put(peak, first, higher(loads, lanes_at(peak, first)))
+
+
+@inner_kernel
+def _used_by_faster(contention: Contention, faster: int, group: int) -> int:
+    """A mask of a group's vectors."""
+    used = 0
+    for place in range(faster):
+        own = contention.most[contention.faster[place]]
+        used |= lanes_at(own, group) > repeated(np.float32(0))
+    return used
+
+
+@inner_kernel
+def _bit_count(mask: int) -> int:
+    count = 0
+    while mask:
+        mask, count = mask & mask - 1, count + 1
+    return count
 
 
 @inner_kernel

@@ -12,7 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel
-from fabricsearch.simulate.fine.pacing.contention import Contention, Singles, most_overloaded
+from fabricsearch.simulate.fine.pacing.contention import (
+    Contention,
+    Singles,
+    most_overloaded,
+    note_peaks,
+    set_paces,
+)
 from fabricsearch.simulate.routing.keys import mix
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.sharing.dense import (
@@ -46,7 +52,8 @@ class Memory(NamedTuple):
     """Of the rows handed out, and of the usages that were solved over."""
     peak: Singles
     """Each column's greatest load under any paces that were checked, unless it is empty."""
-    no_peak: Singles
+    passed: Floats
+    """Each transfer's pace at the end of the last check, or 0."""
 
 
 def empty_memory(weight: Floats, tasks: int, columns: int) -> Memory:
@@ -54,7 +61,9 @@ def empty_memory(weight: Floats, tasks: int, columns: int) -> Memory:
     slots = np.zeros(1 << min(2 * tasks, _REMEMBERED_PACES // len(weight)).bit_length(), _SLOT)
     slots["watched"][0] = CHECKED  # The empty set's.
     paces, peak = np.empty((len(slots) + 1, len(weight))), np.zeros(columns, np.float32)
-    return Memory(empty_table(weight), slots, paces, np.zeros(2, np.int64), peak, peak[:0])
+    return Memory(
+        empty_table(weight), slots, paces, np.zeros(2, np.int64), peak, np.zeros(len(weight))
+    )
 
 
 @inner_kernel
@@ -84,16 +93,21 @@ def check(
 ) -> int:
     """Watch more resources until the paces overload none, and so are max-min over them all.
 
-    Returns the vectors that were read to find them.
+    Returns the counted work of finding them, in vectors.
     """
-    reads = 0
+    reads, faster = 0, set_paces(contention, active, count, paces, memory.passed)
     while memory.watched.size[0] < MOST_RESOURCES:
-        column, read = most_overloaded(contention, active, count, paces, memory.no_peak)
+        column, read = most_overloaded(contention, active, count, faster)
         reads += read
         if column == NONE:
             break
         add_resource(memory.watched, contention.usage, column)
         solve(memory.watched, active, count, paces)
+        faster = set_paces(contention, active, count, paces, memory.passed)
     if len(memory.peak):
-        most_overloaded(contention, active, count, paces, memory.peak)
+        note_peaks(contention, active, count, faster, memory.peak)
+    for transfer in range(len(memory.passed)):
+        memory.passed[transfer] = 0.0
+    for place in range(count):
+        memory.passed[active[place]] = paces[active[place]]
     return reads
