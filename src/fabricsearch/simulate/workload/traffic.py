@@ -35,7 +35,7 @@ class Traffic(NamedTuple):
 
     def of_stage(self, stage: int) -> "Traffic":
         """What one stage sends."""
-        first, end = np.searchsorted(self.stage, [stage, stage + 1])
+        first, end = self.stage.searchsorted(np.array([stage, stage + 1], self.stage.dtype))
         return Traffic._make(part[first:end] for part in self)
 
     def where(self, kept: NDArray[np.bool_]) -> "Traffic":
