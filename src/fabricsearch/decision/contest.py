@@ -46,7 +46,7 @@ _FIRST_SCATTER, _FIRST_FINALISTS = 0.5, 2
 """As if so many final scores had strayed from their estimates by this share of the saved error."""
 _NEAR, _LEAST_GAP = 0.1, 0.01
 """The gap is taken from wirings within the first share of the best, and is at least the second."""
-FEWEST_PEERS = 500
+FEWEST_PEERS = 200
 """The fastest so many re-checked wirings are peers of every wiring: see journal/race-peers.md."""
 _LEAST_DELAY = 0.03
 """It is added to every delay behind the fastest wiring, since the fabric holds that up too."""

@@ -9,7 +9,7 @@ from validation.history.load.inputs import PHASED_SHARE
 from validation.history.record import ok
 
 WORTH, MOST_REGRET, LEAST_GAP = 0.001, 0.005, 0.01
-FEWEST_PEERS, LEAST_DELAY = 500, 0.03
+FEWEST_PEERS, LEAST_DELAY = 200, 0.03
 LINK_STOPS, SWITCH_STOPS = 0.0068 + 2 * 0.004, 0.0061
 RESTART_YEARS = 25 / (365 * 24 * 60)
 
