@@ -1,3 +1,4 @@
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -7,7 +8,7 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.routes import balancing
+from fabricsearch.simulate.fine.routes import balancing, easing
 from fabricsearch.simulate.fine.routes.balancing import Demand, balance
 from fabricsearch.simulate.fine.routes.bundles import Bundles
 from fabricsearch.simulate.fine.routes.evenness import is_even, like_links
@@ -19,6 +20,7 @@ from fabricsearch.simulate.fine.stage import Part, PlacedJob, Recheck
 from fabricsearch.simulate.routing.keys import firsts_of
 from fabricsearch.simulate.routing.network import NONE, switch_network
 from validation.attack.campaigns import TEAMS
+from validation.fine import best_split
 from validation.fine.best_split import Sprayed
 from validation.fine.cases import Case, small_campaign, textbook
 from validation.fine.short_cuts import random_case
@@ -115,6 +117,23 @@ def test_each_adapted_transfer_of_a_job_still_takes_its_bytes_from_leaf_to_leaf(
                 loads = np.bincount(resource[at], messages[at], len(case.fabric.bytes_per_s))
                 moved.append(surplus(case.fabric.paths, loads[of_link]))
             assert moved[0] == pytest.approx(moved[1], abs=1e-6)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_sheaves_of_like_links_get_the_loads_that_the_links_get_one_by_one(seed, monkeypatch):
+    monkeypatch.setattr(balancing, "_MOST_SWEEPS", balancing._FEWEST_SWEEPS)
+    case = Sprayed(seed, is_intact=seed % 4 == 0, fails=seed % 2)
+    in_sheaves = case.balanced()
+    monkeypatch.setattr(best_split, "like_links", partial(like_links, apart=True))
+    assert in_sheaves == pytest.approx(case.balanced(), rel=1e-6, abs=1e-9)
+
+
+@pytest.mark.parametrize("kept", [0, 40])
+@pytest.mark.parametrize("seed", range(6))
+def test_steps_that_are_listed_again_for_each_sweep_give_the_same_bits(seed, kept, monkeypatch):
+    usual = (case := Sprayed(seed)).balanced()
+    monkeypatch.setattr(easing, "_KEPT_STEPS", kept)
+    assert (case.balanced() == usual).all()
 
 
 def test_long_balancing_shows_that_it_is_getting_on_and_has_the_same_bits(monkeypatch):

@@ -5,13 +5,15 @@ from fabricsearch.simulate.fine.routes import tally
 from fabricsearch.simulate.fine.routes.bundles import Bundles, in_a_row
 from fabricsearch.simulate.fine.routes.hashing import empty_counter
 from fabricsearch.simulate.fine.routes.paths import shortest_paths, without_leaf
-from fabricsearch.simulate.fine.routes.spraying import no_spray
+from fabricsearch.simulate.fine.routes.spraying import no_spray, spray_keys
+from fabricsearch.simulate.routing.keys import scrambled
 from fabricsearch.simulate.routing.network import (
     NONE,
     UNREACHABLE,
     Network,
     network_of_edges,
 )
+from validation.fine.best_split import Sprayed
 from validation.fine.cases import Case, small_campaign, textbook
 from validation.fine.distances import distances
 from validation.fine.flows import hashed_loads, one_bundle, sprayed_link_loads
@@ -134,3 +136,15 @@ def test_transfers_that_are_sprayed_together_load_links_as_they_do_apart(family,
         own = slice(*together.first[transfer : transfer + 2])
         assert together.resource[own].tolist() == apart.resource.tolist() != []
         assert together.usage[own] == pytest.approx(apart.usage, rel=1e-9)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_pairs_of_leaves_share_a_spray_key_only_if_they_load_the_marked_links_alike(seed):
+    case, dice = Sprayed(seed, is_intact=seed % 2, fails=seed % 4 > 1), np.random.default_rng(seed)
+    paths, loads_of = case.paths, {0: np.zeros(3)}
+    spot = dice.choice(4, len(case.tail), p=[0.7, 0.1, 0.1, 0.1])
+    keys = spray_keys(paths, scrambled(spot) * (spot > 0))
+    for target, source in np.argwhere((paths.distance > 0) & (paths.distance < UNREACHABLE)):
+        loads = np.bincount(spot, sprayed_link_loads(paths, source, target, 1.0), 4)[1:]
+        assert loads == pytest.approx(loads_of.setdefault(keys[target, source], loads))
+    assert len(loads_of) > 1 and not keys.diagonal().any()

@@ -7,6 +7,8 @@ from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.simulate.fine import details, lengths, timing
 from fabricsearch.simulate.fine.pacing.events import Pacer
 from fabricsearch.simulate.fine.replay import events
+from fabricsearch.simulate.fine.replay.classes import Classifier
+from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder
 from fabricsearch.simulate.fine.routes import messages
 from fabricsearch.simulate.fine.timing import Trial
 from validation.fine.at_scale import every_flow, every_flow_s
@@ -32,6 +34,20 @@ def test_a_replay_of_every_flow_is_the_twin_and_the_lower_bound_holds(seed):
     exact_s = twin_s(case)
     assert every_flow_s(case, window=0.0) == pytest.approx(exact_s, rel=1e-8)
     assert Pacer(case.routed.loads(case.seed)).bound_s(case.plan) <= exact_s * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("seed", range(1000, 1008))
+def test_what_earlier_tries_have_sorted_changes_no_later_one(seed, monkeypatch):
+    monkeypatch.setattr(messages, "_BATCH_SENDERS", 40)
+    job = (case := random_case(seed)[1]).routed
+    loads, used = job.loads(case.seed), np.ones(len(job.hashed_hops), np.bool_)
+    spots = HotSpotFinder(loads, job.alike).find(np.ones(loads.resources), 0.0, False, 1 << 20)
+    kept, fitted = Classifier(job, spots.of_resource, case.seed, used), []
+    for most_uses in 1, 30, 300, 1 << 20, 300, 30, 1:
+        fresh = Classifier(job, spots.of_resource, case.seed, used).flows(spots.usage, most_uses)
+        np.testing.assert_equal(kept.flows(spots.usage, most_uses), fresh)
+        fitted.append(fresh is not None)
+    assert any(fitted) and not all(fitted)
 
 
 @pytest.mark.parametrize("tuned", [False, True])

@@ -32,6 +32,8 @@ _FIRST_GAP, _LAST_GAP = 0.35, 0.25
 """The first aim is this share below the best time. The last is the second over the sweeps."""
 _CLOSE, _EXACT = 0.002, 1e-8
 """It stops so near lower bounds: within the second only if it can afford the most sweeps."""
+_ROUNDING = 1e-12
+"""Of sweeps whose merits are this close, the first is kept."""
 _SWEEPS_A_BOUND, _BUSIEST = 16, 0.001
 """Bounds are found after so many sweeps, from the limits within this share of a set's busiest."""
 _TAKEN_AT_ONCE = 20_000_000
@@ -215,7 +217,7 @@ def _balance(
         _copy(_busy_s(sweeper), busy_s)
         times_s = _times_s(first, busy_s, own_s)
         _copy(np.minimum(least_s, times_s), least_s)
-        if _merit(times_s) < lowest:
+        if _merit(times_s) * (1 + _ROUNDING) < lowest:
             lowest = _merit(times_s)
             _copy(sweeper.uses.usage, best)
     return gap, lowest, taken
