@@ -18,8 +18,9 @@ from fabricsearch.service.server.api import allowance, fronts, relay
 from fabricsearch.service.server.api.codings import Encoder, accepted
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.store.sqlite import SqliteStore
-from tests.cli.support import service_in, small
+from tests.cli.support import service_in
 from tests.service.api.test_failures import serving
+from validation.history.load.inputs import make_spec
 
 DECODERS = {"identity": bytes, "gzip": gzip.decompress, "zstd": zstandard.decompress}
 
@@ -49,9 +50,18 @@ def test_each_body_decodes_whatever_was_encoded_before(coding):
         assert DECODERS[coding](encoder.encode(parts)) == b"".join(parts)
 
 
+def order_until_one_overrules(campaign, after):
+    """Which wirings a search orders depends on timing, and few of a plain quote's overrule."""
+    for result in [*campaign.results("screen")]:
+        if any(not each.is_as_priced and each.position > after for each in campaign.orders()):
+            return
+        if result.may_cost_more:
+            campaign.save_order(result.key)
+
+
 def test_a_real_front_is_the_same_however_it_is_fetched(tmp_path):
     with service_in(tmp_path, workers=1) as service:
-        campaign = service.client.submit(small(evaluations=30))
+        campaign = service.client.submit(make_spec("floors", 30, feature="shuffles"))
         campaign.wait()
         early, path = campaign.front("screen"), f"/v1/campaigns/{campaign.id}/front?stage=screen"
         token = {"Authorization": f"Bearer {service.admin_token}"}
@@ -60,6 +70,7 @@ def test_a_real_front_is_the_same_however_it_is_fetched(tmp_path):
             assert http.get(path, headers=unless_held).status_code == 304
             campaign.extend(300)
             campaign.wait()
+            order_until_one_overrules(campaign, early.upto)
             whole = service.client.campaign(campaign.id).front("screen")
             assert campaign.front("screen") == whole
             assert campaign.front("screen", whole.cursor) == whole
