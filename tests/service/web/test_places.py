@@ -97,6 +97,26 @@ def test_a_link_opens_a_wiring_that_has_only_a_screen(page, service, campaign):
     expect(page.locator("#comparison")).to_contain_text("These are screen scores")
 
 
+def test_a_linked_wiring_outlasts_any_number_of_switches_of_the_scores(page, service, campaign):
+    key = campaign.score(cable_list(4, 2), "fine", name="switched").key
+    campaign.score(cable_list(4, 2), "screen", name="switched")
+
+    def without_it(route):
+        """Only the page of fine scores plots it."""
+        shown = route.fetch(url=re.sub(r"have=\w*", "have=", route.request.url)).json()
+        marks = [m for m in shown["marks"] if m["key"] != key or shown["stage"] == "fine"]
+        route.fulfill(json=shown | {"marks": marks, "parts": shown["parts"] | {"shortlist": ""}})
+
+    page.route(f"**/ui/campaigns/{campaign.id}?*", without_it)
+    page.goto(address_of(service, campaign, f"?open={key}"))
+    for stage in "screen", "fine", "screen":
+        page.get_by_label("Scores").select_option(stage)
+        expect(page.locator("#heading .badge")).to_have_text(stage)
+        expect(page.locator("#designs")).to_be_visible()
+        expect(page.locator("#absent")).to_be_hidden()
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_link_goes_to_a_member_of_the_front(page, service, campaign):
     key = campaign.front().members[0].key
     page.goto(address_of(service, campaign, f"?open={key}"))

@@ -68,6 +68,7 @@ class Explorer {
     const ours = campaign === this.page.campaign;
     this.earlier = new Map(ours && stage === this.page.stage ? opened.map((m) => [m.key, m]) : []);
     this.seen = new Map(this.earlier);
+    this.found = {};
   }
 
   pick(keys) {
