@@ -2,7 +2,7 @@
 
 Kind: a wrong answer. Status: fixed.
 
-A model that tested 0.9.0 left it as a lead. `cn0a` came before `cn01`, which gave another wiring with no question.
+A model that tested 0.9.0 left it as a lead. Where leaves split hosts, `cn0a` came before `cn08`, which gave another wiring with no question about their order. A first test with whole hosts under their leaves passed without the fix, since those cables give the order away.
 
 Cause: Names were sorted by their runs of decimal digits, and that order was taken as sure if it kept like hosts together.
 

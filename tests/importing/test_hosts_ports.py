@@ -7,7 +7,7 @@ import pytest
 from fabricsearch.importing.mapping import as_yaml
 from tests.fabric.campaigns import campaign
 from tests.importing.hall import DOWN, PORTS, ROWS, STORAGE, UP, leaf
-from tests.importing.readings import built, confirmed, design_of, draft, refusal_of, renamed, sheet
+from tests.importing.readings import built, confirmed, design_of, draft, refusal_of, sheet
 from tests.importing.test_formats import MEANT, ibnetdiscover
 
 DUAL = {"nics": [{"name": "dual", "ports": 2, "gbps": 400, "price": 2000}]}
@@ -95,11 +95,21 @@ def test_nothing_is_proposed_where_the_ports_do_not_decide(ports):
 
 
 @pytest.mark.parametrize("name", ["cn{:02x}", "CN{:03X}-ib"])
-@pytest.mark.parametrize("first", [0, 5, 150])
-def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first):
-    hosts = [name.format(first + n) for n in range(12)]
-    data = sheet(renamed(lambda n: hosts[n - 1]))
-    assert built(design_of(data, confirmed(data))) == MEANT
+@pytest.mark.parametrize(("first", "under_a_leaf"), [(0, 6), (5, 7), (8, 10), (150, 14)])
+def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first, under_a_leaf):
+    """The leaves split hosts, so the cables say little of their order."""
+
+    def wiring(name):
+        places = (divmod(gpu, under_a_leaf) for gpu in range(48))
+        rows = [
+            [name.format(first + gpu // 4), PORTS[gpu % 4], f"lf{low}", f"swp{port + 1}"]
+            for gpu, (low, port) in enumerate(places)
+        ]
+        leaves = range(47 // under_a_leaf + 1)
+        rows += ([f"lf{n}", f"swp2{s}", f"sp{s}", f"swp{n + 1}"] for n in leaves for s in (0, 1))
+        return built(design_of(data := sheet(rows), confirmed(data)))
+
+    assert wiring(name) == wiring("n{}")
 
 
 def test_no_second_plane_is_left_out_for_naming_no_gpu():
