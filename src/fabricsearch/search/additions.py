@@ -73,12 +73,19 @@ class Additions(Redesigns):
         """Above two tiers, a few links join the spines of two rails, or those of all."""
         match network.tiers:
             case (Attached() as leaves, Upper() as top) if not (top.pod_size or network.bundles):
-                radix = max(self._radixes(top.gbps))
                 for joined in sorted({2 * leaves.copies, top.planes}):
-                    for up in (1, 2, 4) if joined > 1 and top.planes % joined == 0 else ():
-                        cores = ceil_div(joined * top.switches * up, radix)
-                        core = Upper(1, top.gbps, up, cores, 0, top.planes // joined, joined)
-                        yield Genome((leaves, top, core))
+                    if joined > 1 and top.planes % joined == 0:
+                        yield from (Genome((leaves, top, c)) for c in self._cores(top, joined))
+
+    def _cores(self, top: Upper, joined: int) -> Iterator[Upper]:
+        """A core serves so many planes, and as many of each one's spines as it can or only one."""
+        radix, sets = max(self._radixes(top.gbps)), top.planes // joined
+        for up in 1, 2, 4:
+            for parts in divisors(top.switches):
+                if (cores := ceil_div(joined * top.switches // parts * up, radix)) <= up:
+                    yield Upper(1, top.gbps, up, cores, 0, sets * parts, joined)
+                    break
+        yield Upper(1, top.gbps, 1, 1, 0, sets * top.switches, joined)
 
     def _round_networks(self, genome: Genome) -> Iterator[Genome]:
         """One more port or two, on leaves with no links that end where jobs' groups do."""

@@ -74,8 +74,11 @@ class Archive:
             self._newcomers.append(parent)
             if len(self._newcomers) > _NEWCOMERS_SHARE * len(self._population):
                 self._survive()
-        is_fast = scores[1] <= (1 + NEAR_FASTEST) * self._fastest_s
-        return Find(parent, gap, is_fast) if is_admitted else None
+        return Find(parent, gap, self.is_fast(parent)) if is_admitted else None
+
+    def is_fast(self, parent: Parent) -> bool:
+        """Whether it is near the fastest so far."""
+        return parent.scores[1] <= (1 + NEAR_FASTEST) * self._fastest_s
 
     def tournament(self) -> Parent:
         """The fitter of two members of the population."""

@@ -44,6 +44,9 @@ class Sweep:
         self._bonuses = np.empty(0, np.float32)
         """What is added to each lead. It is minus infinity for one that no longer waits."""
         self._swept = np.empty((3, 0), np.float32)
+        self.cover: list[Parent] = []
+        """Those that have been swept, in turn, less some that the front has left behind."""
+        self._dice = dice
         self._turns: Counter[object] = Counter()
         """By niche."""
         self._batch: Iterator[Candidate] = iter(())
@@ -89,8 +92,18 @@ class Sweep:
                 np.minimum(self._leads, (point - self._points).max(axis=0), out=self._leads)
                 self._swept = np.hstack([self._swept, point])
                 self._turns[niche_of(parent.genome)] += 1
+                self._join_cover(parent)
                 return parent
         return None
+
+    def _join_cover(self, parent: Parent) -> None:
+        """A few earlier members are looked at, and go if they no longer belong."""
+        cover = self.cover
+        for _ in range(min(_MOST_LOOKS, len(cover))):
+            old = cover[place := self._dice.below(len(cover))]
+            if self._archive.gap(old.point) >= self._tuning.sweep_reach:
+                del cover[place]
+        cover.append(parent)
 
     def _bonus(self, parent: Parent, gap: float) -> float:
         """Most for a simple member of a niche that has had no turn."""
@@ -98,7 +111,8 @@ class Sweep:
         if gap >= tuning.sweep_reach:
             return -np.inf
         novelty = tuning.sweep_novelty / (1 + self._turns[niche_of(parent.genome)])
-        return novelty - max(0, gap) - tuning.sweep_parsimony * part_count(parent.genome)
+        haste = tuning.sweep_haste * self._archive.is_fast(parent)
+        return novelty + haste - max(0, gap) - tuning.sweep_parsimony * part_count(parent.genome)
 
     def _file_new(self) -> None:
         new, self._new = [find for find in self._new if find.parent.alive], []

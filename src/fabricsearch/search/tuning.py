@@ -107,16 +107,20 @@ class Tuning(NamedTuple):
     """Of those tries, the ones that vary the best find of a structure."""
     island_focus: float = 1.3
     """A mother is less likely by this power of her slowness."""
-    sweep_share: float = 0.4
+    sweep_share: float = 0.5
     """Of all the surrogate's choices, those from the sweep. The other shares are of the rest."""
     sweep_from: float = 0.1
     """The sweep waits for this share of the budget, since an early front does not last."""
-    sweep_supply: int = 12
+    sweep_supply: int = 20
     """Tries at a candidate for each of its proposals."""
+    pairing_share: float = 0.45
+    """Of those tries, the ones that recombine swept members."""
     sweep_reach: float = 0.5
     """A find that is so far behind the front is not swept."""
     sweep_novelty: float = 0.7
     """A niche that has not been swept counts as leading by so much more."""
+    sweep_haste: float = 0.3
+    """So does a find near the fastest, where people buy."""
     sweep_parsimony: float = 0.1
     """A find counts as leading by so much less for each of its parts."""
 
