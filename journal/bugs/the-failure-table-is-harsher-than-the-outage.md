@@ -32,6 +32,6 @@ The work is that of about 220 of the run's wirings against its last front, timed
 | 05, hashed | +0.10, 0.38 | +0.17, 0.67 | 10 to 28 | +19% |
 | 06, hashed | +0.65, 1.10 | +0.71, 1.20 | 11 to 20 | +10% |
 
-That front was of the old screens, so a new run's would bound somewhat more. But the worst errors stayed at -3.5 and -7.6 points, and hashed teams got worse: there the table's harshness offsets a screen that is too kind. So it mends the test, costs every search, and was not kept.
+That front was of the old screens, so a new run's would bound somewhat more. But the worst errors stayed at -3.5 and -7.6 points, and hashed teams got worse: there the table's harshness offsets a screen that is too kind. So it mends the test's first case, costs every search, and was not kept.
 
-Test: the last of `tests/simulate/test_one_failure.py`, which is expected to fail.
+Test: the last of `tests/simulate/test_one_failure.py`, which is expected to fail. Its second case has another cause, which was not traced: under `ecmp` with `nic_failover: server`, the table's pace of a ring is 11% above the outage's.

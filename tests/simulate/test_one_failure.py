@@ -204,8 +204,9 @@ def test_the_outage_of_a_shared_spine_is_the_cable_list_without_it(pairing):
 
 
 @open_bug("the-failure-table-is-harsher-than-the-outage")
-def test_the_screen_s_worst_switch_is_no_harsher_than_its_outage():
-    campaign, graph = random_case(12)
+@pytest.mark.parametrize("seed", [52, 12])
+def test_the_screen_s_worst_switch_is_no_harsher_than_its_outage(seed):
+    campaign, graph = random_case(seed)
     trials = Trials(campaign, CableList(cable_list(graph)))
     slowdown = max(trials.outage([name]).slowdown for name in trials.names[graph.gpus :])
     scored = trials.evaluator.score(trials.candidate, "screen").failure_slowdown
