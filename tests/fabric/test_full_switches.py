@@ -13,7 +13,8 @@ from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.simulate.ordering import order_result
 from validation.quotes.cases import case, parsed
 
-QUOTE = Path(__file__).parents[2] / "benchmarks/16k-parts.yaml"
+BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
+QUOTE = BENCHMARKS / "16k-parts.yaml"
 ODD_UP_AND_DOWN = Attached(200, 169), Upper(0, 200, 87, 49)
 SPINES_NEARLY_FULL = Attached(200, 127), Upper(0, 200, 129, 67)
 ONE_SIDE_LINK = (
@@ -30,6 +31,15 @@ def ordered(genome, quote):
 def test_a_full_leaf_s_odd_links_up_and_down_share_a_splitter(tiers):
     order = ordered(Genome(tiers), load_campaign(QUOTE))
     assert order.outcome == "scored" and order.cost < 1.01 * order.order.floor
+
+
+def test_two_full_leaves_do_not_pass_one_lack_of_a_cage_to_and_fro():
+    """Each GPU's two links share a cage, so only a chain of GPUs can mend two leaves."""
+    leaves = Attached(400, 64, stride=2), Attached(400, 65, stride=2)
+    spines = Upper(0, 400, 64, 65, planes=2), Upper(1, 400, 63, 63, planes=2)
+    quote = load_campaign(BENCHMARKS / "teams/04-big-domains.yaml")
+    order = ordered(Genome((*leaves, *spines)), quote)
+    assert order.cost < 1.02 * order.order.floor
 
 
 def test_one_switch_that_is_stated_alone_proves_that_there_is_no_order():

@@ -26,6 +26,8 @@ from fabricsearch.fabric.sorting import numbered_rows, sorted_rows
 
 _MOST_TRIES, _TRIES_A_LINK = 400_000, 40
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
+_MOST_HARM = 500
+"""Two to this power is still a float."""
 _PARTS_OF_A_CAGE = 720_720
 _NO_PLUG = 2**20
 """The cages that are counted for a connector which a model cannot take."""
@@ -89,7 +91,7 @@ class Mender:
         self._by_unit = sorted_rows(self._unit_of)
         self._first = np.append(0, np.bincount(self._unit_of).cumsum())
         self._of_switch = members_of(runs.ends.ravel() + 1)[1:]
-        self._tries, self._only_lengthens = 0, False
+        self._tries, self._only_lengthens, self._turns = 0, False, [0] * len(draft.models)
         self._is_bundled = [*map(is_bundled, draft.ways)]
         self._opens = bundles.connector == np.array([links, links + len(links)])
         self._loads = [Load(int) for _ in draft.models]
@@ -141,6 +143,7 @@ class Mender:
         while queue and self._tries > 0:
             if self._excess[switch := queue.popleft()] <= 0:
                 continue
+            self._turns[switch] += 1
             if move := min(self._moves(switch), default=None):
                 touched = (each for unit in move[2] for each in self._move(unit, move[1]))
                 queue.extendleft([*touched, switch])
@@ -231,7 +234,7 @@ class Mender:
                 taken.append(at)
                 if (after := self._need(switch, load)) < before:
                     cost = sum(self._extra_weight(each, new) for each in taken)
-                    harm = sum(self._harm(switch, each) for each in taken)
+                    harm = min(_MOST_HARM, sum(self._harm(switch, each) for each in taken))
                     return (after[0] == before[0], abs(cost) * 2.0**harm), new, taken
                 if len(taken) == _MOST_UNITS_A_MOVE:
                     break
@@ -242,11 +245,15 @@ class Mender:
         return sum(self._weight(new) - self._weight(self._way[link]) for link in links)
 
     def _harm(self, switch: int, unit: int) -> int:
-        """A unit is best moved if its other switches are short too, and worst if just full."""
+        """A unit is best moved if its other switches are short too, and worst if just full.
+
+        Each turn that those have had counts against it, or two full switches would pass one lack
+        to and fro until all their parallel links had the dearest way.
+        """
         harm = 0
         for end in self._switches(unit):
             if end != switch and (excess := self._excess[end]) >= 0:
-                harm += -1 if excess else 1
+                harm += self._turns[end] + (-1 if excess else 1)
         return harm
 
     def _switches(self, unit: int) -> list[int]:
