@@ -2,12 +2,13 @@
 
 import pytest
 
-from fabricsearch.decision.filters import Question
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.finalists import MOST_RIVALS
 from fabricsearch.decision.point import points
 from fabricsearch.decision.question import Evidence
 from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.genome import Attached, Genome
+from tests.open_bugs import open_bug
 from tests.report import samples
 from tests.report.test_question import PRICE, World, at
 
@@ -81,3 +82,16 @@ def test_a_planner_that_has_looked_ahead_ranks_finalists_as_a_reader_does():
     (_, ours), (_, theirs) = (each.rankings(Question(), ()) for each in (planner, reader))
     assert [*map(ours.counts, ours.order)] == [*map(theirs.counts, theirs.order)]
     assert not reader.plan(Question()).left
+
+
+@open_bug("underrated-resilience-hides-a-pick")
+def test_a_lone_wiring_that_screens_below_a_limit_on_resilience_can_win():
+    world, question = World(0, wirings=0), Question(filters=Filters(min_resilience=0.95))
+    for number in range(1000):
+        true = samples.result(number, 500 + number, 1, 0.935 if number < 600 else 0.96)
+        for stage, scored in world.scores.items():
+            gain = 0.016 * (number == 300 and stage != "screen")
+            scored[true.key] = at(stage, true, resilience=true.resilience + gain)
+    world.log = [*world.scores["screen"].values()]
+    world.settle(question)
+    assert not world.standing.settled or world.regret(question) < 0.005

@@ -10,10 +10,11 @@ from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import Ranking
 from fabricsearch.decision.shortlist import shortlist
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report.pick import pick_section
 from fabricsearch.report.progress import stage_note
 from tests.report import samples
-from tests.report.test_question import World, failed
+from tests.report.test_question import World, at, failed
 
 
 def world_of_floors(seed, most_dearer=0.2):
@@ -84,3 +85,18 @@ def test_a_budget_that_only_a_price_keeps_is_told_why_nothing_passes(has_order):
     why = "passes by its price, but its order costs" if has_order else "has no order"
     assert section.sentences[0] == "Nothing passes the filters."
     assert cheapest.key[:8] in section.sentences[1] and why in section.sentences[1]
+
+
+def test_a_probe_whose_order_is_dear_does_not_pass_its_place_to_the_next_twin():
+    """Each of a slow family's twins is the cheapest of them until it is ordered."""
+    world, rails = World(0, wirings=0), Genome((Attached(400, 8, stride=8),))
+    wirings = [samples.result(n, 500 + n, 1 + n / 1e4, 0.8) for n in range(300)]
+    floor = {"design": rails, "may_cost_more": True}
+    wirings += [samples.result(1000 + n, 400 + n / 1000, 2, 0.8, **floor) for n in range(300)]
+    for stage, scored in world.scores.items():
+        scored |= {each.key: at(stage, each) for each in wirings}
+    world.scores["order"] = {r.key: samples.order(r, 0.01 * r.may_cost_more) for r in wirings}
+    world.log = [*world.scores["screen"].values(), world.scores["fine"][wirings[0].key]]
+    taken = world.settle(Question())
+    assert world.standing.settled
+    assert sum(each.stage == "fine" and each.design == rails for each in taken) < 100

@@ -11,6 +11,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import point_of, points_of
 from fabricsearch.search.ledger import digest_of
+from fabricsearch.search.race.rounds import LONG_SEARCH
 from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import SIMULATOR, BestCase, Result, SavedOrder
 from tests.search.world import World, matches, scored, small_campaign
@@ -146,3 +147,34 @@ def test_the_twins_that_one_order_lets_through_are_ordered_in_one_round():
         for twin in (twin for twin in twins if twin.key in asked):
             explorer.tell(order_of(twin, 1.1 * twin.cost))
     assert len(rounds) == 2 and 50 <= sum(rounds) < 55
+
+
+def orders_and_screens(explorer):
+    """What it asks for of the wirings that it has been told."""
+    explorer.review()
+    tasks = iter(explorer.rechecks_by_offer()[""].take, None)
+    return {(task.stage, task.key) for task in tasks}
+
+
+def test_a_long_search_orders_its_front_and_opens_its_bounds_before_its_last_screen():
+    """The bounds are twins of the member. Of the floors, one rises as it does."""
+    explorer, member = Explorer(small_campaign(), LONG_SEARCH), scored("member", 100, 1, 0.9)
+    explorer.rechecks_by_offer()[""].plan_apart()
+    keys = "rises", "stays", "sure"
+    bounds = [scored(key, 101, 1, 0.9, "bound", may_cost_more=key != "sure") for key in keys]
+    for result in [replace(member, may_cost_more=True), *bounds]:
+        explorer.tell(result)
+    fillers = (scored(n, 200 + n, 2, 0.5, "bound") for n in range(LONG_SEARCH))
+
+    def search_to(share):
+        while explorer.spent < share * LONG_SEARCH:
+            explorer.tell(next(fillers))
+        return orders_and_screens(explorer)
+
+    assert not search_to(0.7)
+    assert search_to(0.8) == {("order", "member")}
+    explorer.tell(order_of(member, 110))
+    assert search_to(0.9) == {("order", "rises"), ("order", "stays")}
+    explorer.tell(order_of(bounds[0], 111))
+    explorer.tell(order_of(bounds[1], 102))
+    assert search_to(0.985) == {("screen", "sure"), ("screen", "stays")}

@@ -163,18 +163,20 @@ class Contest:
     def probes(self) -> Round:
         """Each family's best and a sample, of those that could win if the screen were far off.
 
-        The bar is the best fine score, since estimates would move it, and with it the sample.
+        The bar is the best fine score, since estimates would move it, and with it the sample. A
+        probe keeps its place at its price, or each dear order would pass that to the next twin.
         """
         estimates, saved = self._estimates, self._saved
         if not self._fine.wirings:
             return Round([], [])
         best = min(self._by_fine.values(), default=math.inf)
-        points = estimates.points.copy()
+        points = estimates.points_as_priced()
+        values = self._training(saved.at(points))
         points[:, _TIME] /= _MOST_TOO_SLOW
         points[points[:, _FRAGILITY] <= 0, _FRAGILITY] = -1
         hoped = saved.at(points)
         could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
-        firsts = probes.best_of_each_family(estimates, could_win, self._values, PROBES)
+        firsts = probes.best_of_each_family(estimates, could_win, values, PROBES)
         points[:, _TIME] = np.maximum(points[:, _TIME], self._floor_s)
         could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
         places = np.concatenate([firsts, probes.sample(estimates, could_win, PROBES)])

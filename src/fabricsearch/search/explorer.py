@@ -2,6 +2,7 @@
 
 from collections import Counter, deque
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Literal
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from fabricsearch.search.ledger import Ledger, Stretch, spending
 from fabricsearch.search.match import MATCH, reaches, slackened
 from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.passed_over import PassedOver
+from fabricsearch.search.passes import Passes
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
@@ -98,6 +100,7 @@ class Explorer:
         self._ordered_front: Points | None = None
         """The last whose members' orders it has asked for."""
         self._ordered: set[str] = set()
+        self._passes = Passes()
         self._are_bounds_checked = True
         """Whether every bound has been held against a front with those costs."""
 
@@ -382,8 +385,9 @@ class Explorer:
     def review(self) -> None:
         """Queue the front's orders, the screens of open bounds, and re-checks, if any are due."""
         to_come, self._has_news = self._screens_to_come(), False
-        if not (to_come or self._stopgap):
-            self._order_the_front()
+        if not self._stopgap and self._passes.is_due(to_come, self.budget, self._rechecks.ordering):
+            self._order_the_front(is_last=not to_come)
+            self._passes.made(self._rechecks.ordering)
             to_come = self._screens_to_come()
         if self._open_bounds.is_due(is_last=not to_come):
             for bound in self._open_bounds.next_wave(self._front()):
@@ -392,13 +396,13 @@ class Explorer:
                     self._open_bounds.close(bound.key)
         self._rechecks.review(to_come)
 
-    def _order_the_front(self) -> None:
+    def _order_the_front(self, is_last: bool) -> None:
         """Order its members until it stands still, and then open the bounds that it lets through.
 
         A member whose price is a floor may cost more than the wirings that it beat. All that it
-        lets through are ordered at once, or its near twins would each take a round. The textbook
-        builds that were given up are judged again too, and so are such proposals if the budget has
-        room, now or once it is extended.
+        lets through are ordered at once, or its near twins would each take a round. In the end,
+        the textbook builds that were given up are judged again too, and so are such proposals if
+        the budget has room, now or once it is extended.
         """
         front, ledger = self._front(), self._ledger
         if ledger.has_floors and front is not self._ordered_front:
@@ -410,11 +414,11 @@ class Explorer:
                 self._ordered.update(keys := new + ledger.exposed_floors())
                 for key in keys:
                     self._rechecks.request_order(key)
-        if not (self._are_bounds_checked or self._rechecks.ordering):
+        if self._are_bounds_checked:
+            return
+        self._open(ledger.unbeaten_bounds(front))
+        if is_last and not self._rechecks.ordering:
             self._are_bounds_checked = True
-            for bound in ledger.unbeaten_bounds(front):
-                if bound.key not in self._open_bounds:
-                    self._open_bounds.add(bound)
             rivals = rivals_of(front)
             for task in [each for each in self._beaten.values() if each.rivals != rivals]:
                 del self._beaten[task.design]
@@ -428,6 +432,14 @@ class Explorer:
                 if each.genome not in unfinished
             )
 
+    def _open(self, bounds: list[Result]) -> None:
+        """A floor is ordered before it is screened, as it is likely to rise and be beaten again."""
+        for bound in (each for each in bounds if each.key not in self._open_bounds):
+            if self._ledger.lacks_order(bound.key):
+                self._rechecks.request_order(bound.key)
+            if not self._rechecks.is_ordering(bound.key):
+                self._open_bounds.add(bound)
+
     def _front(self) -> Points:
         """The front of the screens, at the costs of the orders so far."""
         if not self._is_front_repriced:
@@ -439,7 +451,7 @@ class Explorer:
         if not (rise := self._ledger.rise(key)):
             return
         self._is_repriced = False
-        if rise < 0 or any(member.key == key for member in self._trust.members()):
+        if rise < 0 or key in map(attrgetter("key"), self._trust.members()):
             self._is_front_repriced = self._are_bounds_checked = False
 
     def _reprice(self) -> None:

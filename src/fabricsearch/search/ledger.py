@@ -295,5 +295,6 @@ def spending(rows: NDArray[Any]) -> NDArray[np.bool_]:
 def _dominated(points: Points, front: Points) -> NDArray[np.bool_]:
     """A member of a front that equals a point is the only one to reach it."""
     members = set(map(tuple, front.tolist()))
-    is_equal = np.fromiter((tuple(each) in members for each in points.tolist()), np.bool_)
+    is_equal = np.isin(points[:, 0], front[:, 0]) & np.isin(points[:, 1], front[:, 1])
+    is_equal[is_equal] = [tuple(each) in members for each in points[is_equal].tolist()]
     return np.asarray(reached(front, points) & ~is_equal)

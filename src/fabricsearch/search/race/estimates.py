@@ -67,7 +67,7 @@ class Estimates:
 
     def __init__(self, tables: Tables) -> None:
         self.version, self.keys, self.rows = tables.version, tables.keys, tables.rows()
-        self.repricings = tables.repricings
+        self.repricings, self._floors = tables.repricings, tables.floors
         self._bounds, self._screens = tables.places["bound"], tables.places["screen"]
         self.points: Points = self.rows["point"].copy()
         self.is_bound: Mask = self.rows["is_bound"].copy()
@@ -114,6 +114,14 @@ class Estimates:
         latest = np.arange(len(self.keys))
         latest[self.screened_bounds] = self.their_screens
         return latest[places]
+
+    def points_as_priced(self) -> Points:
+        """The same as `points`, but that no re-checked wiring has the cost of its order."""
+        points = self.points.copy()
+        for places in self._bounds, self._screens:
+            keys = [key for key in self._floors if key in places]
+            points[places_of(keys, places), 0] = list(map(self._floors.__getitem__, keys))
+        return points
 
     def unscored(self, out: Iterable[str]) -> Mask:
         """Which wirings could be scored further, but for those that are `out`.

@@ -56,6 +56,8 @@ class Tables:
         self._rows, self._fine_rows = bytearray(), bytearray()
         self._orders: dict[str, tuple[float, float, float] | None] = {}
         """The cost, the power and what is ordered, or None if the order has failed."""
+        self.floors: dict[str, float] = {}
+        """The prices of the re-checked wirings whose orders may cost more."""
         self.repricings = 0
         """How often an order has changed a row. Most cost what their wirings' prices said."""
 
@@ -71,6 +73,8 @@ class Tables:
         """Take in a saved result of any stage."""
         if result.stage in self.places and (point := point_of(result)):
             self._add(result.stage, result.key, _row_of(result, point, lost))
+            if result.stage == "fine" and result.may_cost_more:
+                self.floors.setdefault(result.key, point[0])
         elif result.stage == "order" and not result.is_as_priced:
             cost, watts, ordered = result.cost or 0, result.watts or 0, result.order_cost
             figures = cost, watts, cost if ordered is None else ordered
@@ -84,6 +88,7 @@ class Tables:
             for key, place in places.items():
                 self._add(stage, key, rows[place * size : (place + 1) * size])
         self._orders |= other._orders
+        self.floors = other.floors | self.floors
         for key in other._orders:
             self._reprice(key)
 
