@@ -117,7 +117,7 @@ A what-if read each campaign's whole log twice a round, for up to 17 campaigns a
 
 ## What stands in the way
 
-- The largest gap, as above. While the promise holds, only a screen that is never far too slow can narrow it.
+- The largest gap, as above. While the promise holds, only a screen that is never far too slow can narrow it. [It now goes by a wiring's peers](race-peers.md).
 - A plan takes 0.5 s at 2,300 fine scores and grows in proportion. Hearing takes 75 µs a result.
 - One long score can end the job. Team 09 waited 20 s for two fine scores of BCube, which take 40 core-seconds and are counted at 2. Their screens take 20, and came first. [They now start at once](race-density.md).
 - A future races its whole front and its whole shortlist, as `done` promises, though only its pick is asked for.
