@@ -25,7 +25,7 @@ LATE_S = 0.05
 """The least wait before a further voter is asked. It is longer while answers are slow."""
 POLL_S = 1.5
 """The wait for a voter that would only add to a verdict."""
-_LOOK_S = 1.0
+_LOOK_S, _ASK_AGAIN_S = 1.0, 0.25
 _PAUSES_S = 0.001, 0.003, 0.01, 0.03, 0.06, 0.1, 0.1
 _Asked = set[asyncio.Task[Copy]]
 
@@ -175,22 +175,34 @@ class Witnesses:
     async def _first_of(
         self, voters: Sequence[Voter], spans: Sequence[Span], revision: int
     ) -> Copy:
-        """The next is asked when one fails or is late."""
-        waiting, asked, trouble = list(voters), set[asyncio.Task[Copy]](), None
-        sent_at = {}
+        """The next is asked when one fails or is late.
+
+        One that has failed is asked again while another has yet to answer its first call. During
+        an election all others refuse, and the one that is left may be silent for good.
+        """
+        waiting, failed, unheard, trouble = list(voters), list[Voter](), set(voters), None
+        asked: dict[asyncio.Task[Copy], tuple[Voter, float]] = {}
+
+        def ask(voter: Voter) -> None:
+            asked[asyncio.create_task(self.ask(voter, spans, revision))] = voter, self._loop.time()
+
         try:
-            while waiting or asked:
+            while unheard:
                 if waiting:
-                    sent_at[waiting[0].id] = self._loop.time()
-                    asked.add(asyncio.create_task(self.ask(waiting.pop(0), spans, revision)))
-                done, asked = await (
-                    self._until_late(asked) if waiting else _next_done(asked, None)
+                    ask(waiting.pop(0))
+                done, _ = await (
+                    self._until_late({*asked})
+                    if waiting
+                    else _next_done({*asked}, _ASK_AGAIN_S if failed else None)
                 )
-                errors = [task.exception() for task in done]
-                for task in done:
-                    if not task.exception():
-                        return self._note(copy := task.result(), sent_at[copy.member])
-                trouble = next(iter(errors), trouble)
+                for task, error in [(task, task.exception()) for task in done]:
+                    voter, sent_at = asked.pop(task)
+                    if not (trouble := error):
+                        return self._note(task.result(), sent_at)
+                    unheard.discard(voter)
+                    failed.append(voter)
+                while failed and not (done or waiting):
+                    ask(failed.pop())
         finally:
             drop(asked)
         assert trouble
