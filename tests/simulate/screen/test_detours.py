@@ -7,6 +7,7 @@ import pytest
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.routing.fabric import fabric_of
+from fabricsearch.simulate.routing.network import UNREACHABLE
 from fabricsearch.simulate.screen import stage
 from fabricsearch.simulate.screen.failures.outage import outage_of
 from fabricsearch.simulate.screen.stage import Screen
@@ -36,7 +37,7 @@ def write_distances(engine, ways, failed, table):
         for node, distance in enumerate(row_of(engine.distances, leaf_type)):
             table[leaf, node] = distance
         for detour in outage.detours[leaf_type].listed:
-            table[leaf, detour.node] = detour.distance
+            table[leaf, detour.node] = min(UNREACHABLE, table[leaf, detour.node] + detour.excess)
         table[leaf, leaf] = 0
 
 

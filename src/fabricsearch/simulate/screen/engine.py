@@ -23,6 +23,7 @@ from fabricsearch.simulate.screen.peaks.maximum import PeakCache
 from fabricsearch.simulate.screen.peaks.servers import (
     Hosts,
     ServerPeaks,
+    classes_by_node,
     port_edges,
 )
 from fabricsearch.simulate.screen.wiring.distances import Distances, distances_of
@@ -132,6 +133,8 @@ def start(engine: Engine) -> None:
     hosts.scratch, hosts.scale_up_gbps = workspace.scratch, engine.scale_up_gbps
     hosts.token = mix(bits_of(hosts.host_gbps), bits_of(hosts.scale_up_gbps))
     hosts.edge_of = port_edges(lasting, hosts, network)
+    if engine.forwarding:
+        hosts.classes_of = classes_by_node(lasting, hosts, len(network.size))
     hosts.loads = empty(lasting, np.int64, servers.width)
     hosts.changed_loads = copied(lasting, hosts.loads)
     release(workspace.scratch, top)

@@ -9,7 +9,7 @@ passes no traffic on can only be the first of those nodes.
 
 import numpy as np
 
-from fabricsearch.kernels.arena import clear, empty, new, release, vector_of, zeros
+from fabricsearch.kernels.arena import clear, empty, new, release, vector_of
 from fabricsearch.kernels.calls import helper, inlined, vectorised
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.portable import Int64s
@@ -19,6 +19,7 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.crossing import Listing
 from fabricsearch.simulate.screen.failures.outage import Ways, follow_paths
+from fabricsearch.simulate.screen.loads.convoy import Level, new_level, wait
 from fabricsearch.simulate.screen.wiring.distances import (
     Digits,
     digits_of,
@@ -30,7 +31,7 @@ from fabricsearch.simulate.workload.costs import Floats
 
 _BLOCK = 32
 _NO_WAY = 2**31 - 1
-_EDGE_NS = 4
+_EDGE_NS, _BLOCK_NS = 4, 25
 
 
 class _Paths(Struct):
@@ -49,10 +50,15 @@ class _Paths(Struct):
     """By merged node: whether that is filled in."""
     strands: Vector[Int32]
     """By type: whether the switch in hand is some neighbour's only way."""
-    stranded: Vector[Int32]
-    upstream: Vector[Int32]
+    lost: Level
+    upstream: Level
+    """Those are the switches that are lost at one distance, and those that send to them."""
+    place_of: Vector[Int32]
     lost_gbps: Vector[Int32]
-    """By switch. All 0 between walks."""
+    """By an upstream switch's place and by type, this is the capacity that it loses."""
+    factors: Vector[float]
+    """By type, it has three blocks: the product so far, the greatest at this distance, and the
+    greatest whole product of a path that starts at a leaf which passes no traffic on."""
 
 
 @kernel
@@ -98,23 +104,22 @@ def raise_growth(
     paths.busy = empty(scratch, np.int64, engine.distances.nodes)
     paths.measured = empty(scratch, np.int8, len(paths.busy))
     paths.onward_gbps = empty(scratch, np.int32, _BLOCK * len(paths.busy))
-    paths.strands, paths.lost_gbps = (
-        empty(scratch, np.int32, _BLOCK),
-        zeros(scratch, np.int32, count),
-    )
-    paths.stranded, paths.upstream = (
-        empty(scratch, np.int32, count),
-        empty(scratch, np.int32, count),
-    )
+    paths.strands = empty(scratch, np.int32, _BLOCK)
+    paths.lost, paths.upstream = new_level(scratch, count), new_level(scratch, count)
+    paths.place_of = empty(scratch, np.int32, count)
+    paths.lost_gbps = empty(scratch, np.int32, _BLOCK * count)
+    paths.factors = empty(scratch, np.float64, 3 * _BLOCK)
     for start in range(first, end, _BLOCK):
         _begin_block(engine, paths, start, end, vector_of(reached))
         paths.passes = ways.passes[(start >> 6) * engine.distances.nodes :]
         for index, switch in enumerate(vector_of(switches)):
             if factors[index] < np.inf and paths.busy[engine.cell_of[switch]]:
                 factors[index] = max(factors[index], _neighbours_growth(engine, paths, switch))
+                types = 0
                 for lane, strands in enumerate(paths.strands):
-                    if strands and factors[index] < np.inf:
-                        factors[index] = max(factors[index], _growth(engine, paths, lane, switch))
+                    types |= strands << lane
+                if types:
+                    factors[index] = max(factors[index], _growth(engine, paths, types, switch))
     release(scratch, top)
 
 
@@ -200,32 +205,68 @@ def _neighbours_growth(engine: Engine, paths: _Paths, switch: int) -> float:
 
 
 @helper
-def _growth(engine: Engine, paths: _Paths, lane: int, switch: int) -> float:
-    """The whole factor for one type."""
-    network, cell_of, lost_gbps = engine.switches, engine.cell_of, paths.lost_gbps
-    paths.stranded[0], done, count, growth, edges = switch, 0, 1, 1.0, 0
-    from_leaves = 1.0
-    while done < count and growth < np.inf:
-        reached, most = 0, 1.0
-        for lost in paths.stranded[done:count]:
-            edges += len(edges_of(network, lost))
-            for edge in edges_of(network, lost):
+def _growth(engine: Engine, paths: _Paths, types: int, switch: int) -> float:
+    """The greatest whole factor of some types. Each step goes one link farther from them."""
+    network, cell_of, lost, upstream = engine.switches, engine.cell_of, paths.lost, paths.upstream
+    factors, most = paths.factors, 1.0
+    for lane in range(len(factors)):
+        factors[lane] = 1.0
+    wait(lost, switch, types)
+    while lost.count:
+        for below in lost.nodes[: lost.count]:
+            types, lost.types[below] = lost.types[below], 0
+            for edge in edges_of(network, below):
                 above = network.head[edge]
-                if _sent(paths, cell_of[above], cell_of[lost]) >> lane & 1:
-                    paths.upstream[reached] = above
-                    reached += lost_gbps[above] == 0
-                    lost_gbps[above] += network.gbps[edge] * network.links[edge]
-        done = count
-        for above in paths.upstream[:reached]:
-            onward_gbps = _onward_gbps(engine, paths, cell_of[above])[lane]
-            factor = onward_gbps / (onward_gbps - lost_gbps[above])
-            if lost_gbps[above] == onward_gbps and above >= network.leaves:
-                paths.stranded[count], count = above, count + 1
-            elif paths.passes[cell_of[above]] >> paths.shift + lane & 1:
-                most = max(most, factor)
-            else:
-                from_leaves = max(from_leaves, growth * factor)
-            lost_gbps[above] = 0
-        growth *= most
-    engine.workspace.work_ns += 2 * edges
-    return max(growth, from_leaves)
+                sent = _sent(paths, cell_of[above], cell_of[below]) & types
+                if sent:
+                    gbps = network.gbps[edge] * network.links[edge]
+                    _add_to(_lost_gbps(paths, above, sent), sent, gbps)
+            engine.workspace.work_ns += _EDGE_NS * len(edges_of(network, below))
+        lost.count = 0
+        for place, above in enumerate(upstream.nodes[: upstream.count]):
+            onward, upstream.types[above] = _onward_gbps(engine, paths, cell_of[above]), 0
+            passed = paths.passes[cell_of[above]] >> paths.shift
+            lost_gbps, may_strand = paths.lost_gbps[_BLOCK * place :], above >= network.leaves
+            stranded = _raise_factors(onward, lost_gbps, passed, may_strand, factors)
+            if stranded:
+                wait(lost, above, stranded)
+        engine.workspace.work_ns += _BLOCK_NS * (1 + upstream.count)
+        upstream.count = 0
+        for lane in range(_BLOCK):
+            factors[lane], factors[_BLOCK + lane] = factors[lane] * factors[_BLOCK + lane], 1.0
+    for factor in factors:
+        most = max(most, factor)
+    return most
+
+
+@inlined
+def _lost_gbps(paths: _Paths, switch: int, types: int) -> Vector[Int32]:
+    """Put a switch upstream, and give it a row of zeros if it is new there."""
+    if not paths.upstream.types[switch]:
+        paths.place_of[switch] = paths.upstream.count
+        clear(paths.lost_gbps[_BLOCK * paths.upstream.count :][:_BLOCK])
+    wait(paths.upstream, switch, types)
+    return paths.lost_gbps[_BLOCK * paths.place_of[switch] :]
+
+
+@vectorised
+def _raise_factors(
+    onward: Vector[Int32],
+    lost: Vector[Int32],
+    passed: int,
+    may_strand: bool,
+    factors: Vector[float],
+) -> int:
+    """Count one switch that loses some capacity. Returns the types for which it is lost too."""
+    stranded = 0
+    for lane in range(_BLOCK):
+        capacity, loss = onward[lane], lost[lane]
+        is_stranded = (loss > 0) & (loss == capacity) & may_strand
+        factor = capacity / (capacity - loss)
+        counts, is_passed = (loss > 0) & (not is_stranded), passed >> lane & 1 != 0
+        step, first = factors[_BLOCK + lane], factors[2 * _BLOCK + lane]
+        whole = factors[lane] * factor
+        factors[_BLOCK + lane] = factor if counts & is_passed & (factor > step) else step
+        factors[2 * _BLOCK + lane] = whole if counts & (not is_passed) & (whole > first) else first
+        stranded |= int(is_stranded) << lane
+    return stranded

@@ -95,23 +95,23 @@ def replan(engine: Engine, outage: Outage, changes: Changes) -> None:
 
 @inlined
 def _replan_circle(engine: Engine, outage: Outage, changes: Changes, circle: Circle) -> None:
-    """A pair can change if either has a dead leaf, or both have stretched ones."""
+    """A pair can change if either has a dead leaf, or some of their leaves have moved apart."""
     members, pattern = changes.circles.members, changes.circles.pattern
     senders, concerned = empty(engine.workspace.scratch, np.int32, circle.end - circle.first), 0
     for index in range(circle.first, circle.end):
         source, senders[index - circle.first] = members[index].server_class, index
-        if outage.dead[source] or outage.stretched[source]:
+        if outage.is_concerned[source]:
             senders[index - circle.first], senders[concerned] = senders[concerned], index
             concerned += 1
     for number in range(circle.first, circle.end):
         target = members[number].server_class
         motif_from = pattern.motif_to[members[number].role * len(pattern.local_motif) :]
-        chosen = senders if outage.dead[target] else senders[:concerned]
+        chosen = senders if outage.is_concerned[target] else senders[:concerned]
         for index in chosen:
             source, motif, stretch = members[index].server_class, motif_from[members[index].role], 0
             if motif == NONE or members[index].servers == (index == number):
                 continue
-            if outage.stretched[target] and outage.stretched[source]:
+            if outage.stretches:
                 stretch = _stretch(engine, outage, source, target)
             if stretch or outage.dead[source] or outage.dead[target]:
                 plan = _changed_plan(engine, outage, source, target, pattern.motifs[motif], stretch)

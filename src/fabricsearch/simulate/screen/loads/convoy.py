@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fabricsearch.kernels.arena import empty, new, nones, zeros
+from fabricsearch.kernels.arena import Arena, empty, new, nones, zeros
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, only, put
 from fabricsearch.kernels.moments import Moments, moments
@@ -73,6 +73,8 @@ class Visit(Struct):
 class _Place(Struct):
     targets: Vector[Int32]
     stranded: Vector[Detour]
+    detours: Vector[Detour]
+    """The first are dead ends, round an avoided node. These are taken, round a failed one."""
 
 
 class Spreader(Struct):
@@ -174,15 +176,18 @@ def new_spreader(
         empty(lasting, Hop, min(edges, DOUBLES * most_edges**2) + 1),
         nones(lasting, np.int32, nodes),
     )
-    own.here, own.nearer = new(lasting, Level), new(lasting, Level)
-    for level in (own.here, own.nearer):
-        level.nodes, level.types = (
-            empty(lasting, np.int32, nodes + 1),
-            zeros(lasting, np.int64, nodes),
-        )
+    own.here, own.nearer = new_level(lasting, nodes), new_level(lasting, nodes)
     sums.loads, sums.stages = zeros(lasting, moments, edges), zeros(lasting, np.int32, edges)
     own.sums, sums.touched = sums, empty(lasting, np.int32, edges + 1)
     return own
+
+
+@helper
+def new_level(arena: Arena, nodes: int) -> Level:
+    """Allocate an empty level for a network of so many nodes."""
+    level = new(arena, Level)
+    level.nodes, level.types = empty(arena, np.int32, nodes + 1), zeros(arena, np.int64, nodes)
+    return level
 
 
 @inlined

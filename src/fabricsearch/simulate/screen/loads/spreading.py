@@ -9,8 +9,8 @@ types are of one word of the `Distances`, so a few bits tell for which of them a
 Leaves that are near each other share most of their hops.
 """
 
-from fabricsearch.kernels.arena import clear
-from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.arena import address_of, clear
+from fabricsearch.kernels.calls import helper, inlined, vectorised
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, lanes_meeting
 from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.parts import separate
@@ -35,7 +35,9 @@ from fabricsearch.simulate.screen.loads.hops import (
 from fabricsearch.simulate.screen.loads.splitting import arrive, pass_on
 from fabricsearch.simulate.screen.loads.spraying import note_visit, spray
 from fabricsearch.simulate.screen.wiring.distances import (
+    Detour,
     Detours,
+    Digits,
     digits_of,
     row_of,
 )
@@ -84,9 +86,9 @@ def enter(
     spreader.places[place].stranded = listed if spreader.avoided != NONE else listed[:0]
     for detour in spreader.places[place].stranded:
         spreader.dead_ends[detour.node] |= bit
-    if len(listed) and spreader.avoided == NONE:
-        _take_detours(spreader, detours, bit)
-        farther = detours.farther
+    spreader.places[place].detours = listed if spreader.avoided == NONE else listed[:0]
+    if len(spreader.places[place].detours):
+        spreader.has_detours, farther = 1, detours.farther
     sure, stages, starts = spreader.sure[place:], spreader.stages[place:], spreader.starts
     is_plain, longest = spreader.avoided == NONE and not len(listed), spreader.longest
     for row in rows:
@@ -138,17 +140,33 @@ def _new_start(spreader: Spreader, source: int, length: int) -> Start:
 
 
 @helper
-def _take_detours(spreader: Spreader, detours: Detours, bit: int) -> None:
-    if not spreader.has_detours:
-        spreader.has_detours = 1
-        for node, digits in enumerate(digits_of(spreader.distances, spreader.word)):
-            own = spreader.detoured[node]
-            own.ones, own.twos = digits.ones, digits.twos
-        spreader.workspace.work_ns += len(spreader.detoured) >> 1
-    for detour in detours.listed:
-        own = spreader.detoured[detour.node]
-        own.ones = own.ones & ~bit | bit & -(detour.distance & 1)
-        own.twos = own.twos & ~bit | bit & -(detour.distance >> 1 & 1)
+def _with_detours(spreader: Spreader, healthy: Vector[Digits]) -> Vector[Digits]:
+    """Add each place's excesses to a copy of the digits. Neighbours often have the same."""
+    digits, places, types = spreader.detoured, spreader.places[: spreader.count], 0
+    _copy_digits(healthy, digits)
+    spreader.workspace.work_ns += len(digits) >> 2
+    for place, own in enumerate(places):
+        after, types = places[min(place + 1, len(places) - 1)].detours, types | spreader.bits[place]
+        if place + 1 == len(places) or not _are_one(own.detours, after):
+            for detour in own.detours:
+                old, new = healthy[detour.node], digits[detour.node]
+                one, two = -(detour.excess & 1), -(detour.excess >> 1 & 1)
+                reached = types * (detour.excess != UNREACHABLE)
+                new.ones = new.ones & ~types | (old.ones ^ one) & reached
+                new.twos = new.twos & ~types | (old.twos ^ two ^ old.ones & one) & reached
+            types = 0
+    return digits
+
+
+@inlined
+def _are_one(some: Vector[Detour], others: Vector[Detour]) -> bool:
+    return len(some) == len(others) > 0 and address_of(some[0]) == address_of(others[0])
+
+
+@vectorised
+def _copy_digits(old: Vector[Digits], into: Vector[Digits]) -> None:
+    for node in range(len(old)):
+        into[node].ones, into[node].twos = old[node].ones, old[node].twos
 
 
 @separate
@@ -158,7 +176,7 @@ def spread(spreader: Spreader) -> None:
         return
     here, nearer, fork, work_ns = spreader.here, spreader.nearer, spreader.fork, 0
     bits, healthy = lanes_at(spreader.bits, 0), digits_of(spreader.distances, spreader.word)
-    digits = spreader.detoured if spreader.has_detours else healthy
+    digits = _with_detours(spreader, healthy) if spreader.has_detours else healthy
     slowdown = 1 + (len(healthy) > _CACHED_NODES)
     for length in range(spreader.farthest, 0, -1):
         while spreader.waiting[length] != NONE:

@@ -31,6 +31,8 @@ class Alike(Struct):
     """For their healthy loads."""
     change: int
     """To that, by the failure in hand."""
+    forwards: int
+    """Whether their GPUs pass any of the healthy traffic on."""
 
 
 class Loaded(Struct):
@@ -81,7 +83,7 @@ def sort_servers(arena: Arena, scratch: Arena, loaded: Loaded, servers: Servers)
             known, last_key, number = numbering.count, key, number_of(numbering, key)
             if number == known:
                 alike[number].server, alike[number].token = server, tokens[server]
-                alike[number].count = alike[number].change = 0
+                alike[number].count = alike[number].change = alike[number].forwards = 0
         alike[number].count += 1
     loaded.alike = copied(arena, alike[: numbering.count])
 

@@ -6,7 +6,7 @@ from fabricsearch.kernels.arena import Arena, empty, nones, zeros
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.structs import Int32, Struct, Vector
-from fabricsearch.kernels.tables import mix, plus, recall
+from fabricsearch.kernels.tables import Groups, grouped, members_of, mix, plus, recall
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.drafting import UNIT
@@ -53,6 +53,8 @@ class Hosts(Struct):
     changed_loads: Vector[int]
     node_of: Vector[Int32]
     """By class and GPU, its node in the merged network. There are none unless GPUs forward."""
+    classes_of: Groups
+    """By node, these are the classes that have a GPU of it."""
     edge_of: Vector[Int32]
     """By class, GPU and port: the edge from that node to the port's leaf."""
 
@@ -126,17 +128,25 @@ def count_forwarders(
     """Where GPUs forward, a port carries its GPU's own traffic and that of others.
 
     With `changes`, only the GPUs whose loads a failure changes are counted, in place of their old
-    loads. What changes between switches is then in the spreader's sums. Without, only those that
-    pass any traffic on are, since the others were counted with their servers.
+    loads. What changes between switches is then in the spreader's sums. Either way, GPUs that pass
+    no traffic on may be left out, since they are counted with their servers.
     """
     sums, gpus, folding = spreader.sums, hosts.servers.gpus, spreader.folding
     touched = zeros(spreader.workspace.scratch, np.int8, len(spreader.network.size))
+    has_touched = zeros(spreader.workspace.scratch, np.int8, len(hosts.servers.classes))
     for slot in sums.touched[: sums.count] if tally.under else loaded.share.slots:
-        touched[folding.slots[slot].last_node] = 1
+        node = folding.slots[slot].last_node
+        if tally.under and not touched[node]:
+            for number in members_of(hosts.classes_of, node):
+                has_touched[number] = 1
+        touched[node] = 1
     for alike in loaded.alike:
-        server, read = alike.server, False
-        nodes = hosts.node_of[hosts.servers.class_of[server] * gpus :]
-        copies = 0
+        server, read, copies = alike.server, False, 0
+        number = hosts.servers.class_of[server]
+        if tally.under and not (has_touched[number] or (alike.change and alike.forwards)):
+            continue
+        nodes = hosts.node_of[number * gpus :]
+        spreader.workspace.work_ns += _SERVER_NS
         for gpu in range(gpus):
             if alike.change or touched[folding.of_node[nodes[gpu]]]:
                 if not read:
@@ -144,12 +154,12 @@ def count_forwarders(
                     if tally.under:
                         server_loads(loaded, changes[:0], server, hosts.loads)
                     read = True
-                copies += alike.count
+                copies, alike.forwards = copies + alike.count, alike.forwards or not tally.under
                 if gpu + 1 == gpus or not _is_like_next(hosts, folding, server, gpu, tally):
                     for way in range(2):
                         _count_ports(hosts, spreader, loaded, (server, gpu, way), copies, tally)
                     copies = 0
-    spreader.workspace.work_ns += _SERVER_NS * len(loaded.alike)
+    spreader.workspace.work_ns += len(loaded.alike) * bool(tally.under)
 
 
 @inlined
@@ -213,6 +223,15 @@ def _count_ports(
     if hosts.host_gbps < np.inf:
         raise_floor(tally, (1 << len(tally.floor)) - 1, host / hosts.host_gbps)
     spreader.workspace.work_ns += _PORT_NS * servers.ports
+
+
+@helper
+def classes_by_node(arena: Arena, hosts: Hosts, nodes: int) -> Groups:
+    """See `Hosts.classes_of`."""
+    classes = empty(hosts.scratch, np.int32, len(hosts.node_of))
+    for index in range(len(classes)):
+        classes[index] = index // hosts.servers.gpus
+    return grouped(arena, hosts.node_of, classes, nodes)
 
 
 @helper

@@ -43,16 +43,18 @@ class Digits(Struct):
 
 
 class Detour(Struct):
-    """A node's new distance from some type of leaf."""
+    """A node is so much farther from some type of leaf, or its `excess` is UNREACHABLE."""
 
     node: Int32
-    distance: Int32
+    excess: Int32
 
 
 class Detours(Struct):
     """All that a failure makes on the way to one type."""
 
     listed: Vector[Detour]
+    leaves: int
+    """The first so many of those are other leaves."""
     farther: Vector[Int16]
     """By leaf, how much farther it is. There are none if no other leaf is."""
     fork: int
@@ -86,17 +88,6 @@ class Distances(Struct):
 def row_of(distances: Distances, leaf_type: int) -> Vector[Int16]:
     """Every switch's distance from a leaf of that type. The leaf's own is not 0."""
     return distances.table[leaf_type * distances.switches :][: distances.switches]
-
-
-@inlined
-def distance_of(distances: Distances, network: Network, leaf_type: int, node: int) -> int:
-    """As in a row, for any node."""
-    away, least = row_of(distances, leaf_type), UNREACHABLE
-    if node < len(away):
-        return away[node]
-    for leaf in network.head[network.first[node] : network.first[node + 1]]:
-        least = min(least, 1 if distances.type_of[leaf] == leaf_type else away[leaf] + 1)
-    return least
 
 
 @inlined

@@ -61,6 +61,12 @@ def edges_of(network: Network, node: int) -> range:
     return range(network.first[node], network.first[node + 1])
 
 
+@inlined
+def neighbours_of(network: Network, node: int) -> Vector[Int32]:
+    """The heads of the edges out of a node."""
+    return network.head[network.first[node] : network.first[node + 1]]
+
+
 @helper
 def edge_between(network: Network, tail: int, head: int, gbps: int) -> int:
     """One that is known to exist."""
