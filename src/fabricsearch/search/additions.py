@@ -6,7 +6,7 @@ Its sizes follow from the ports, and from the runs of ranks that the jobs' group
 
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import permutations, product
+from itertools import islice, permutations, product
 
 from msgspec.structs import replace
 
@@ -14,12 +14,12 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import attached_size, ceil_div
 from fabricsearch.fabric.space.values import divisors
 from fabricsearch.search.edits import attached_count, side_by_side
 from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.steps import with_dimensions
-from fabricsearch.search.tops import Base, times
+from fabricsearch.search.tops import Base, spines, times
 
 _PEER_SHARE = 0.6
 """A neighbour's links have this share of a leaf's other bandwidth, where no spare ports decide."""
@@ -29,7 +29,7 @@ _MOST_NEIGHBOURS = 8
 
 
 class Additions(Redesigns):
-    """All but `_round_networks` take one network, and `Moves` makes them in each of several."""
+    """Most take one network, and `Moves` also makes them in each of several."""
 
     @cached_property
     def _group_spans(self) -> list[int]:
@@ -73,19 +73,41 @@ class Additions(Redesigns):
         """Above two tiers, a few links join the spines of two rails, or those of all."""
         match network.tiers:
             case (Attached() as leaves, Upper() as top) if not (top.pod_size or network.bundles):
-                for joined in sorted({2 * leaves.copies, top.planes}):
+                speeds, spans = {leaves.gbps, top.gbps}, {2 * leaves.copies, top.planes}
+                for joined, gbps in product(sorted(spans), sorted(speeds)):
                     if joined > 1 and top.planes % joined == 0:
-                        yield from (Genome((leaves, top, c)) for c in self._cores(top, joined))
+                        yield from (
+                            Genome((leaves, top, c)) for c in self._cores(top, joined, gbps)
+                        )
 
-    def _cores(self, top: Upper, joined: int) -> Iterator[Upper]:
+    def _cores(self, top: Upper, joined: int, gbps: int) -> Iterator[Upper]:
         """A core serves so many planes, and as many of each one's spines as it can or only one."""
-        radix, sets = max(self._radixes(top.gbps)), top.planes // joined
+        radix, sets = max(self._radixes(gbps)), top.planes // joined
         for up in 1, 2, 4:
             for parts in divisors(top.switches):
                 if (cores := ceil_div(joined * top.switches // parts * up, radix)) <= up:
-                    yield Upper(1, top.gbps, up, cores, 0, sets * parts, joined)
+                    yield Upper(1, gbps, up, cores, 0, sets * parts, joined)
                     break
-        yield Upper(1, top.gbps, 1, 1, 0, sets * top.switches, joined)
+        yield Upper(1, gbps, 1, 1, 0, sets * top.switches, joined)
+
+    def _slower_twins(self, network: Genome) -> Iterator[Genome]:
+        """Its ports run slower, and there are as many or have as much bandwidth, on as full leaves.
+
+        Such a network often pays only with a core, which carries a failed leaf's traffic.
+        """
+        if not (base := self._base(network, 0)):
+            return
+        old, ways = base.leaves, self._space.regular.ways(1)
+        for gbps in sorted({gbps for ((gbps, _),) in ways if gbps < old.gbps})[-1:]:
+            for more in 1, old.gbps // gbps:
+                group = old.group * (old.gbps // gbps)
+                leaves = replace(old, gbps=gbps, copies=more * old.copies, group=group)
+                planes = more * base.planes
+                members = ceil_div(attached_size(leaves, self._space.gpus), planes)
+                other = base._replace(leaves=leaves, planes=planes, members=members)
+                for _, tiers in islice(spines(other), 2):
+                    yield (plain := Genome(tiers))
+                    yield from islice(self._thin_cores(plain), 2)
 
     def _round_networks(self, genome: Genome) -> Iterator[Genome]:
         """One more port or two, on leaves with no links that end where jobs' groups do."""
@@ -117,6 +139,6 @@ def group_spans(campaign: Campaign) -> list[int]:
         for layout in job.layouts if isinstance(job, Workload) else ():
             inner = layout.pp if layout.stages_side_by_side else 1
             tensor = layout.tp * layout.cp
-            spans |= {layout.etp * layout.ep * inner, tensor, tensor * inner}
+            spans |= {layout.etp * layout.ep * inner * (layout.ep > 1), tensor, tensor * inner}
             spans.add(tensor * layout.dp * inner)
     return sorted(span for span in spans if span > campaign.cluster.gpus_per_server)

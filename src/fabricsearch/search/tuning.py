@@ -73,7 +73,7 @@ class Tuning(NamedTuple):
     """Of proposals, those that the surrogate does not choose."""
     listed_share: float = 0.1
     """Of candidates, those from the part of the list that is not owed."""
-    replays: int = 20
+    replays: int = 60
     """The examples that the surrogate is trained on for each proposal."""
     optimism: float = 2.2
     """A candidate is hoped to be so many of its spreads better than the surrogate expects."""
