@@ -29,6 +29,8 @@ FRESH = ("4k-experts", "6k-deep-pipeline", "3k-two-tenants")
 """The same, for `validation.fronts`."""
 LATER = ("wide-experts", "quoted-parts", "sprayed-tenants", "wide-stages")
 """They have 16,384 GPUs, and were written after the tuning."""
+GROUPS = ("wide-groups", "hashed-planes", "odd-groups", "many-cards")
+"""Their expert groups span several leaves. Nothing was tuned on the last two."""
 TEAMS = tuple(sorted(path.stem for path in _ROOT.glob("benchmarks/teams/*.yaml")))
 """The main job's ten."""
 
@@ -64,6 +66,10 @@ SUITE = {
         for name in LARGE + LARGE_HELD_OUT
     },
     **{name: Case(f"{_OWN}/{name}.yaml", textbook=True) for name in SMALL},
+    **{
+        name: Case(f"{_OWN}/groups/{name}.yaml", held_out=name in GROUPS[2:], textbook=True)
+        for name in GROUPS
+    },
     **{name: Case(f"benchmarks/teams/{name}.yaml", textbook=True) for name in TEAMS},
     **{name: Case(f"{_OWN}/unseen/{name}.yaml", held_out=True, textbook=True) for name in UNSEEN},
     **{name: Case(f"{_OWN}/fresh/{name}.yaml", held_out=True, textbook=True) for name in FRESH},
