@@ -76,13 +76,12 @@ class Additions(Redesigns):
                 speeds, spans = {leaves.gbps, top.gbps}, {2 * leaves.copies, top.planes}
                 for joined, gbps in product(sorted(spans), sorted(speeds)):
                     if joined > 1 and top.planes % joined == 0:
-                        yield from (
-                            Genome((leaves, top, c)) for c in self._cores(top, joined, gbps)
-                        )
+                        for core in self._cores(top, joined, gbps):
+                            yield Genome((leaves, top, core))
 
     def _cores(self, top: Upper, joined: int, gbps: int) -> Iterator[Upper]:
         """A core serves so many planes, and as many of each one's spines as it can or only one."""
-        radix, sets = max(self._radixes(gbps)), top.planes // joined
+        radix, sets = max(self._radixes(gbps), default=1), top.planes // joined
         for up in 1, 2, 4:
             for parts in divisors(top.switches):
                 if (cores := ceil_div(joined * top.switches // parts * up, radix)) <= up:
