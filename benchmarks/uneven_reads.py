@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import aiohttp
 
 from benchmarks.service.cluster import milliseconds, sleep_until
-from fabricsearch.cli.client.transport import CONNECT_TIMEOUT_S, FIRST_SILENCE_S
+from fabricsearch.cli.client.transport import CONNECT_TIMEOUT_S, FIRST_SILENCE_S, Request
 
 _HOT = 3
 _PATHS = {"status": "", "screen front": "/front?stage=screen", "fine front": "/front"}
@@ -26,7 +26,7 @@ async def _read(tokens: dict[str, str], rate: float, ended: Event) -> dict[str, 
     connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
     first, later = (
         aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=silence_s)
-        for silence_s in (FIRST_SILENCE_S, 20)
+        for silence_s in (FIRST_SILENCE_S, Request.timeout_s)
     )
 
     async def one(campaign: str, kind: str, due_at: float) -> None:

@@ -7,8 +7,8 @@ from fabricsearch.service.wire.protocol import Active, Owner, Routes
 class Cluster:
     """The first two servers have the partitions."""
 
-    def __init__(self, servers):
-        self.alive = [f"s{number}" for number in range(servers)]
+    def __init__(self, servers, name="s{}".format):
+        self.alive = [*map(name, range(servers))]
         self.breeders = {}
         self._homes = {url: Homes(url, self._servers) for url in self.alive}
 
@@ -37,6 +37,12 @@ def test_mirrors_are_a_few_spare_servers_and_readers_do_not_move_when_campaigns_
         assert cluster.homes(campaign) == {breeder}
         cluster.alive.remove(breeder)
         assert cluster.homes(campaign) == mirrors[campaign]
+
+
+def test_a_campaign_s_mirrors_are_on_different_nodes():
+    cluster = Cluster(35, lambda number: f"https://node{number % 5}:{7400 + number // 5}")
+    for campaign in map(str, range(50)):
+        assert len({url.split(":")[1] for url in cluster.mirrors(campaign)}) == MIRRORS
 
 
 def test_a_mirror_that_dies_or_begins_to_breed_is_left():

@@ -39,4 +39,5 @@ def configure_logging(process: str) -> None:
     # journal/where-the-time-goes.md.
     level = os.environ.get("FABRICSEARCH_LOG", "info").upper()
     logging.basicConfig(level=level, handlers=[handler], force=True)
-    logging.getLogger("httpx").setLevel(logging.WARNING)
+    for library in "httpx", "grpc":  # They would log a line for each call.
+        logging.getLogger(library).setLevel(logging.WARNING)

@@ -1,6 +1,8 @@
 """Which server is best asked about a campaign. Any can answer, but only by following its log."""
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from itertools import chain, islice, zip_longest
 
 from fabricsearch.service.server.ownership.plan import tie_break
 from fabricsearch.service.wire.protocol import Routes
@@ -76,7 +78,12 @@ class Homes:
 
 
 def _few_of(urls: set[str], campaign: str, count: int) -> list[str]:
-    return sorted(urls, key=lambda url: tie_break(url + campaign))[:count]
+    """They are on different hosts if they can be, so that one slow node does not slow them all."""
+    hosts: dict[str, list[str]] = defaultdict(list)
+    for url in sorted(urls, key=lambda url: tie_break(url + campaign)):
+        hosts[url.rpartition(":")[0]].append(url)
+    in_turn = chain.from_iterable(zip_longest(*hosts.values()))
+    return list(islice(filter(None, in_turn), count))
 
 
 def _remember(urls: dict[str, str], campaign: str, url: str) -> None:
