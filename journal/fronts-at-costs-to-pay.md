@@ -47,3 +47,18 @@ Fine fronts took about half as long too. The change was written on the logs of t
 
 Over the logs of teams 01 and 09, a home's event loop now stood still for over 18 ms 11 and 57 times, and for 0.16 s at most. The longest are the last summary, the contenders' trip to a child, and an order that brings many results back.
 The rest of a server's profile is flat, [as before](results-in-bulk.md). A read still waits for up to two calls to the store, and for about ten turns of two event loops.
+
+In the next run of the whole job, which also wrote debug logs, a typical read took 0.09 s, the slowest 1% 0.51 s and the slowest 1.1 s. So the target of 0.1 s is still missed.
+Two nodes ran about half as fast as the rest, and had one core in eight idle. Their typical answer took 100 to 150 ms, against 40 on the others and 14 once the searches had ended.
+Both mirrors of the busiest campaign were on one of those two. A campaign's mirrors are now on different nodes, and what that gains was not measured.
+
+Letting the kernel favour servers was tried on one node of three cores, and none of it was kept.
+
+| Breeders and upkeep | Slowest 1% of reads in each run, ms |
+| --- | --- |
+| As they are | 229, 176, 199, 242 |
+| Scheduled as batch work | 124, 266, 191 |
+| With long time slices | 368 |
+| Ten steps nicer | 141, and 123 as batch work too |
+
+The last may be a real gain. But it would put breeders below the evaluators on a shared machine, and so slow the search.

@@ -13,5 +13,6 @@ It may be the cause of the 13 s for which a campaign [once saved nothing](read-w
 Fix: While any voter has yet to answer its first call, those that have failed are asked again every 0.25 s.
 
 Test: `tests/store/test_witnesses.py`, with three and five voters, fails without the fix.
+Then the leader of three nodes was stopped eight more times under load. No call to the store took over 3 s, no campaign paused for over 1.6 s, and the slowest read took 3.3 s. One lane of the load paused for 4.4 s. A fault that came once in six stops could have missed all eight, so the test is the better evidence.
 
 Cost: While a voter is silent and the others refuse, each such call makes four small calls a second to each of those.
