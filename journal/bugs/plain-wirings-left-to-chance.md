@@ -24,6 +24,8 @@ A [sixth attempt](../islands.md) names the families that whole runs miss, and gi
 A [seventh attempt](../finding-families.md) puts islands in the product, lists leaves that divide the cluster evenly, and lets dearer wirings be screened. On team 03 the fine front went from
 93% matched and 12% overpaid to 98% and 3%, with one seed each. It has its costs, and what is left to try. Its tests are in `tests/search/test_islands.py` and `test_missed.py`.
 
+An [eighth attempt](../whole-parts-and-pairings.md) adds parts at a useful size and recombines the front's members. Its tests are in `test_additions.py` and `test_pairings.py`.
+
 Open: Some fronts [still miss the aims](../../docs/search.md#how-much-it-finds). None of those said `settled`, but the verdict still cannot see a niche that was never tried.
 
 After the third attempt, under 0.5.0's model, the aims were missed on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four matches less than any of 0.4.0's four.** It missed
