@@ -424,3 +424,8 @@ The audits build every order again, and had not ended after five minutes, so the
 
 The nodes used 24 of their 40 cores, and 30 at the peak. With two campaigns left and almost nothing saved, the readers still kept 11 busy.
 When the leader lost power at 16 s, campaigns saved nothing for up to 6 s, the slowest 1% of reads took 3.1 s, and the slowest 21 s.
+
+## 8. The question for 1,000 cores, after the first cures of that
+
+Each cure was measured by replays of part 7's logs, and the searches now breed other wirings. **What is left of the work and the tail, are the reads quick at this size, and do the fronts meet the aims?**
+That takes one run of the ten and one of three further campaigns. A third of the machines then judge the fronts.
