@@ -429,3 +429,36 @@ When the leader lost power at 16 s, campaigns saved nothing for up to 6 s, the s
 
 Each cure was measured by replays of part 7's logs, and the searches now breed other wirings. **What is left of the work and the tail, are the reads quick at this size, and do the fronts meet the aims?**
 That takes one run of the ten and one of three further campaigns. A third of the machines then judge the fronts.
+
+The runs were of a wheel of `82a3353f`, with seed 503. The fixed loop took 0.172 s at the median. All 13 audits were exact, and took one to four minutes each, seven at once on eight cores.
+
+| | Measured | The limit |
+| --- | --- | --- |
+| The slowest of the ten, s | **94.2** | 74 for this work, and about 10 for what is needed |
+| Core-seconds | 74,000 | 8,900 |
+| Searching, with proposing | 45,400 | 5,600 |
+| Fine scores, and their number | 18,800, 30,300 | 2,000 |
+| Finals | 3,500 | 1,300 |
+| Orders, and their number | 6,200, 17,800 | |
+| Workers' last screen, last fine score and last final: half, 90%, all, s | 80, 88, 93; 82, 86, 92; 90, 92, 92 | |
+| Campaigns' last new wiring: half, nine, all | 38, 67, 79 | |
+| A read: typical, slowest 1%, ms | 93, 506 | |
+
+Up to the 90% (91 s), 82 of the 1,000 cores built and priced, 378 screened, 243 made later scores, 66 ordered, 41 proposed, 35 sent, 16 were taken by the hosts, 115 waited for tasks and 23 for answers, turns and claims.
+**Team 10 was last for its work:** its search took 14,600 core-seconds, where 0.8.0's took about 10,000, and the cores were full until 80 s. Its ending took 15 s, mostly on a tenth of them.
+Run together afterwards, `examples/16k.yaml` took 44 s and `hashed-planes` 40. `wide-stages` was cancelled at 70 s, after 35,800 core-seconds, of which 6,800 went on proposals that were never saved.
+
+The ten fronts were judged against the best wirings known and 300 further re-checks each, with no other seed. Six met the aims. Teams 01 and 09 matched less by screens than any seed of 0.8.0 had.
+
+| Campaign | Seed | Screen | Fresh fine | Confirmed | Against itself | Misses that stay | Aims | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-dense-ethernet | 503 | 97.7 / 100.0 / 0.0 | 96.7 / 100.0 / 0.0 | 98.0 / 100.0 / 0.0 | 98.0 / 100.0 / 0.0 | 6 of 10 | MISSED | moving 0.2 to 3.9 |
+| 02-llama-spray | 503 | 99.7 / 99.3 / 1.8 | 100.0 / 100.0 / 0.6 | 100.0 / 100.0 / 0.6 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 0.5 |
+| 03-multiplane-experts | 503 | 99.8 / 100.0 / 0.2 | 96.7 / 99.4 / 2.6 | 97.2 / 100.0 / 1.0 | 98.7 / 99.4 / 2.0 | 9 of 13 | MISSED | moving 0.1 to 4.8 |
+| 04-big-domains | 503 | 100.0 / 100.0 / 0.0 | 98.9 / 97.2 / 3.4 | 99.9 / 99.6 / 1.4 | 100.0 / 100.0 / 0.0 | 1 of 8 | met | moving 0.0 to 14.0 |
+| 05-tenants | 503 | 99.9 / 100.0 / 0.1 | 99.0 / 100.0 / 0.3 | 99.5 / 100.0 / 0.3 | 99.9 / 100.0 / 0.0 | 4 of 8 | met | settled 0.0 to 1.4 |
+| 06-always-on | 503 | 99.8 / 100.0 / 0.6 | 98.2 / 100.0 / 0.8 | 99.3 / 100.0 / 0.8 | 99.0 / 100.0 / 0.4 | 4 of 10 | met | moving 0.0 to 1.9 |
+| 07-thrifty-forwarding | 503 | 99.7 / 99.6 / 1.4 | 99.5 / 99.7 / 1.2 | 99.8 / 100.0 / 1.0 | 99.9 / 100.0 / 0.0 | 2 of 5 | met | settled 0.0 to 1.1 |
+| 08-capped | 503 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.5 | 100.0 / 100.0 / 0.5 | 99.7 / 100.0 / 0.2 | 0 of 0 | met | settled 0.0 to 0.5 |
+| 09-everything-on-offer | 503 | 95.1 / 100.0 / 0.8 | 93.8 / 98.5 / 1.7 | 95.7 / 98.9 / 1.7 | 98.8 / 100.0 / 0.0 | 10 of 14 | MISSED | moving 0.0 to 6.1 |
+| 10-small-switches | 503 | 95.5 / 99.7 / 2.8 | 93.7 / 96.4 / 14.3 | 95.1 / 98.5 / 11.6 | 97.3 / 100.0 / 0.0 | 11 of 17 | MISSED | moving 0.0 to 22.0 |
