@@ -56,6 +56,16 @@ def test_putting_lone_stages_off_finds_the_same_worst_failure_with_less_work(gen
 
 
 @WIRINGS
+@pytest.mark.parametrize("listed", [0, 2])
+def test_jobs_that_share_loads_and_rounds_have_the_worst_failures_of_each_alone(genome, listed):
+    screen, job = opened(genome)
+    slower = job.on(lambda load: screen.pace(load) * np.linspace(1.5, 1, load.lanes + 1))
+    together = worst_failures(screen, [job, slower, job], listed=listed)
+    for one, own in zip([job, slower, job], together, strict=True):
+        assert own[0].step_s == worst_failures(screen, [one], listed=listed)[0][0].step_s
+
+
+@WIRINGS
 @pytest.mark.parametrize("listed", [1, 2, 5])
 def test_no_runner_up_is_lost_by_putting_lone_stages_off(genome, listed, monkeypatch):
     def runners_up():
