@@ -61,7 +61,7 @@ Whole runs, in the evaluators' core-seconds. Each is a single run, and the later
 | Shuffles, 300 | 20, 1.8, 28 | 151, 19, 41 |
 | Plain, 300 | 11, 0.2, 14 | 11, 0.1, 12 |
 
-So those two take 50 to 90% longer at these small budgets, and a plain quote no longer. Random quotes that mix every feature are worse: their orders take 0.1 to 1.8 s each, which is up to three times all their other scores together. A budget of 100,000 was not run. It re-checks a far smaller share of its wirings.
+So those two take 50 to 90% longer at these small budgets, and that small plain quote no longer. [At full size plain quotes did](fewer-and-cheaper-orders.md). Random quotes that mix every feature are worse: their orders take 0.1 to 1.8 s each, which is up to three times all their other scores together. A budget of 100,000 was not run. It re-checks a far smaller share of its wirings.
 A new quote, a future and a capped copy order all their re-checked floors again. `audit`, and so `archive`, recounts each order, now on every core.
 Summaries keep every order, so an archived campaign with modules leaves about 4 kB for each.
 
@@ -69,7 +69,8 @@ Summaries keep every order, so an archived campaign with modules leaves about 4 
 
 `python -m validation.quotes.fronts` searches random quotes that mix every feature, orders every re-checked wiring afresh, and compares that front with the one returned. It reads the service, the service after archiving, and the archive's file, and audits the campaign.
 The aim was 300 quotes. At about a minute each there was time for 23, with seeds 810000 to 810022 and 30 evaluations, and all were exact. Seven ran on a cluster of one node and the rest on the embedded service. Three were also searched by `run`.
-In 3 of the 16 for which it was noted, the front by prices had other members.
+Another 136 were run later, from seed 810023, on the code from before [orders were made fewer](fewer-and-cheaper-orders.md), and were exact too. The machine had no cores for the rest.
+In 3 of the first 16 for which it was noted, the front by prices had other members.
 
 ## Wrong guesses
 

@@ -10,6 +10,6 @@ Fix: Only "infeasible" means that there is no answer. A lack of memory raises `M
 
 The stricter rule at once showed a second fault, on a healthy machine. After a change of bounds, HiGHS can end with "unknown" from the basis of the branch before. That branch had been dropped in silence. It is now solved again from nothing.
 
-Not changed: a search that spends its counted work and finds no order still saves a failed one. That is the same on every try, so trying again gains nothing. It is [open](shuffles-can-leave-a-wide-gap.md).
+A search that spends its counted work and finds no order [is now such a fault too](a-search-that-gave-up-barred-a-wiring.md).
 
 Tests: `tests/fabric/test_solver_faults.py`. Cost: none.

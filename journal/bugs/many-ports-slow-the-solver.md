@@ -19,5 +19,6 @@ A seven-port wiring of 2,048 GPUs, with team 09's parts and spare cables, took 3
 The first version gained nothing, and its test passed. It gave the hosts' links to the shortest cable, so that the programme had no answer and the old path ran. The test now takes the old path away.
 
 Left: thresholds, modules, cables with `ends` and a binding limit, where the hosts' choices could be columns that are generated at the programme's dual prices. An order also still states every class of host.
+A threshold on the total could be solved once for each flat discount, which is exact unless an order falls so little short of it that padding may pay. That was not built.
 
 Tests: the last three in `tests/fabric/test_cards.py`, of which the very last is expected to fail.

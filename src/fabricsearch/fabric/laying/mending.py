@@ -106,6 +106,7 @@ class Mender:
         self._seat, self._sorts = cache(self._seat_of), dict[object, int]()
         self._models = [tuple(model.name for model in own) for own in draft.models]
         self._may_take = cache(self._check)
+        self._fits_switch, self._fits_host = cache(self._any_takes), cache(self._host_takes)
         self._excess = [self._need(at, load)[0] for at, load in enumerate(self._loads)]
         self.short = self._short()
         """The switches that lack cages in the draft as it stands."""
@@ -315,23 +316,27 @@ class Mender:
     def _check(self, at: int, new: int) -> bool:
         """Whether the way fits the unit's bundles, and each of its switches and hosts takes it."""
         draft, unit, bundles = self._draft, self._unit(at), self._bundles
-        way, shapes = draft.ways[new], {*map(bundles.shape.item, unit.links)}
-        if self._is_bundled[new] and shapes != {bundles.shapes.index(way[3:])}:
-            return False
+        if self._is_bundled[new]:
+            shape = bundles.shapes.index(draft.ways[new][3:])
+            if any(bundles.shape.item(link) != shape for link in unit.links):
+                return False
         for _, switch, side, _ in unit.ends:
-            if not any(self._seat(model, (new, side)).size for model in self._models[switch]):
+            if not self._fits_switch(self._models[switch], (new, side)):
                 return False
         if unit.links[0] >= len(draft.cage):
             return True
-        width, need = way.widths[0], way.need(0)
-        cages = Counter((draft.cage.item(link), draft.nic.item(link)) for link in unit.links)
-        return all(
-            links % width == 0
-            and any(
-                plug.serves(need) and plug.connectors * width >= links
-                for plug in self._ways.in_host(draft.nics[nic], way.medium.gbps, links)
-            )
-            for (_, nic), links in cages.items()
+        cages = [(draft.cage.item(link), draft.nic.item(link)) for link in unit.links]
+        return all(self._fits_host(cage[1], cages.count(cage), new) for cage in {*cages})
+
+    def _any_takes(self, models: tuple[str, ...], end: _End) -> bool:
+        return any(self._seat(model, end).size for model in models)
+
+    def _host_takes(self, nic: int, links: int, at: int) -> bool:
+        """Return whether a cage of that NIC takes so many links of one way."""
+        need = self._draft.ways[at].need(0)
+        return links % need.width == 0 and any(
+            plug.serves(need) and plug.connectors * need.width >= links
+            for plug in self._ways.in_host(self._draft.nics[nic], need.medium.gbps, links)
         )
 
     def _link_weight(self, at: int) -> float:

@@ -40,6 +40,8 @@ ROUNDING = 10 * CENT
 """Discounts and deferrals are rounded to cents, so an order this near its floor is the cheapest."""
 _NEAR_ENOUGH = 0.005
 """Drafts are tried until one is within this share of the floor."""
+_NEAR_IF_PLAIN = 0.015
+"""This near a large wiring's plain price, the solver seldom does more than raise the floor."""
 FAR_OFF = 0.03
 """Past this, whole media are left out too. A rough order may stop here."""
 _MOST_VARIABLES, _WORK = 2000, 400_000
@@ -138,7 +140,7 @@ class Search:
         self._best = best
         if self._plain:
             self._lay_plainly(self._plain)
-            if self._is_done(0 if self._seeks_proof else self._near) or (
+            if self._is_done(0 if self._seeks_proof else max(self._near, _NEAR_IF_PLAIN)) or (
                 self._ceiling() < inf and self._programmes.choices_of_hosts() > _MOST_CHOICES
             ):
                 return self._best
