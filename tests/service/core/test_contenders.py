@@ -13,7 +13,8 @@ from fabricsearch.decision.ranking import Ranking, unbeaten
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.reader.view import View
-from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.simulate.result import STAGES, Result, SavedOrder
+from fabricsearch.store.base import StoreFull
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation.pool import Physics
@@ -130,3 +131,26 @@ async def test_later_contenders_outlive_archiving_in_a_full_store_on_every_serve
     await api.archive(None, campaign, world.copy_of(campaign))
     for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
         assert {stage: await reader.contenders(None, campaign, stage) for stage in STAGES} == before
+
+
+@simulated()
+async def test_a_full_store_keeps_a_log_from_which_later_orders_have_brought_results_back(world):
+    def dear(*about):
+        saved = SavedOrder(1000, False, (99_000,))
+        return msgspec.structs.replace(usual(*about), cost=99_000, order=saved)
+
+    api, campaign = api_of(world), await put_away(world)
+    usual, world.physics.result = world.physics.result, dear
+    log = msgspec.convert(world.store.results[campaign], list[Result])
+    ordered = {result.key for result in log if result.stage == "order"}
+    for result in log:
+        if result.stage == "screen" and result.key not in ordered and result.cost <= 2000:
+            await api.order(campaign, result)
+    before = {stage: await api.contenders(None, campaign, stage) for stage in STAGES}
+    world.store.is_full = True
+    with pytest.raises(StoreFull, match="needs a little room"):
+        await api.archive(None, campaign, world.copy_of(campaign))
+    world.store.is_full = False
+    await api.archive(None, campaign, world.copy_of(campaign))
+    reader = await fresh_api(world)
+    assert {stage: await reader.contenders(None, campaign, stage) for stage in STAGES} == before

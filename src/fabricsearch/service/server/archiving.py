@@ -21,7 +21,7 @@ from fabricsearch.service.server.reader.prefix import Prefix, check_same
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.service.server.reader.view import View
 from fabricsearch.service.server.reuse.heirs import no_running_heir
-from fabricsearch.simulate.result import SCREENS
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS
 from fabricsearch.store.base import (
     MAX_OPERATIONS,
     Entry,
@@ -148,6 +148,8 @@ async def _by_deleting_alone(store: Store, view: View, guards: list[Guard]) -> b
     except NotFound:  # Another has just replaced it.
         return False
     tally = decode(Entry(control.summary.encode(), summary, 0), Tally)
+    if await _lacks_what_orders_brought_back(tally, view):
+        raise _no_room(campaign)
     own -= tally.first_finds(SCREENS)
     spared = await batches_to_spare(store, campaign, len(tally.marks), own)
     summarised: list[Span] = []
@@ -161,6 +163,19 @@ async def _by_deleting_alone(store: Store, view: View, guards: list[Guard]) -> b
     if len(deletes) > MAX_OPERATIONS:
         raise _no_room(campaign)
     return await landed(store, Transaction(guards, deletes=deletes))
+
+
+async def _lacks_what_orders_brought_back(summary: Tally, view: View) -> bool:
+    """An order that is newer than the summary can make a member of a result that it had dropped."""
+    tally = view.tally
+    if (orders := tally.overruling(tally.position)).position <= summary.position:
+        return False
+    for stage in SCORED_STAGES:
+        kept = {*summary.stages[stage].kept(), *tally.stages[stage].marked}
+        needed = *await view.payable_front(stage, tally, orders), *await view.contenders(stage)
+        if not kept.issuperset(needed):
+            return True
+    return False
 
 
 def _no_room(campaign: str) -> StoreFull:
