@@ -87,6 +87,36 @@ What tells them apart is how wrong the screen is near the front, which the verdi
 So it is safe, and still **misses the aim that eight good runs of ten settle.** With seed 406, teams 01 and 03 made 1.9 and 3.1% of their fronts in the second half, and then lacked only 0.2%.
 The last quarter would have told all ten of seed 406 apart: it found at most 0.05% of the good fronts, and 0.27 and 0.58% of the bad ones. That rule is not adopted, since it rests on ten runs and failed before the sweep, as below.
 
+## A wider limit, and why it was not taken
+
+Seed 503 ran `82a3353f`, and was judged against the best wirings known. Four of its six good fronts settled, and none of the four bad ones, whose ranges ended at 3.9% or more.
+Team 06 lacked 0.7% and had a range to 1.9%. Team 04 lacked 0.1% and had one to 14%: its search had found much in its second half, and then nearly all.
+
+| The range may end at | Good fronts that pass, of 50 | Bad ones, of 20 |
+| --- | --- | --- |
+| 1.5%, as it is | 35 | 0 |
+| 2.5% | At most 43 | 0 |
+
+Those are all the judged runs of the main job since the sweep, and the second row ignores the tests near the fastest. **It would meet the aim, and we did not take it.** It was chosen on 60 of these 70 runs, and the other ten moved one verdict.
+They are all of the ten teams. Before the sweep it would have passed two bad fronts of team 03, and on other campaigns fronts lack 1.0 to 1.4% with ranges that we do not know. A wrong `settled` is the worse error.
+
+Two other ideas gained nothing on ten whole logs:
+
+- **Counting every early screen at its estimate,** and not only the early front and the re-checked. Late finds fell by at most 0.1 points.
+- **Luck as measured by wirings whose screens tie.** It is under 0.5% of a front either way, so late finds decide.
+
+What the fronts of seed 503 missed by fresh fine scores shows why no statistic of one log tells 98.5% from 99.5%:
+
+| Team | 01 | 03 | 06 | 09 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| Members of the reference | 1,009 | 1,903 | 1,400 | 2,845 | 1,926 |
+| Missed, and no screen of the run matches its screen | 2 | 1 | 1 | 86 | 69 |
+| Missed, though it is on the run's own screen front | 1 | 4 | 0 | 3 | 4 |
+| Matched under one set of draws, and not the other | 26 | 33 | 13 | 28 | 27 |
+| Matched by screens, and by no fine score | 3 | 19 | 5 | 33 | 12 |
+
+On teams 01 and 03 most is luck, of the front's members or of the judge. A member's step there has 0.3 to 0.4% of it, against a tolerance of 0.5%. More re-checks cannot mend that, and less noise in each could.
+
 ## What failed
 
 - **A range near the fastest.** The same weights held the truth in 14 of 32 cases. That part of a front has 40 to 200 members, so its truth is mostly 0 or a jump. It still counts in the verdict.

@@ -53,6 +53,7 @@ The real planner ran over the logs by `validation.replay`'s clock. A score that 
 | Replayed, with all of this page | 1,880 | 3,081 | 3,689 | 3,011 | 1,298 | 3,229 | 2,596 | 1,553 | 3,376 | 2,485 | 26,198 |
 
 Those of 03, 04 and 05 had no orders, and 150 or 500 peers in place of 200. Each front matched 99.7% or more of the best of its log's real fine scores. Part of the fall on teams 07, 09 and 10 is [from the orders](race-orders.md), or from a replay's quicker scores.
+On 1,000 cores, with another seed and a changed search, the ten then made 30,300. Team 02 made 5,700 of them, and we have no log that says why.
 Without the rule at all, teams 04 and 06 would make 900 fewer each, and teams 05, 09 and 10 under 300.
 
 Two more faults showed once the gap no longer hid them: [twins that vouch for unlike wirings](bugs/twins-blind-the-race.md), and [a poor finalist that is scored first](bugs/early-finalist-orders-re-checks.md).

@@ -12,6 +12,7 @@ Open: the verdict cannot see a family that the search never came near. Two of th
 Discounting late finds by their fine scores' errors [passes more bad fronts](../whole-budgets.md#a-verdict-that-discounts-noise). In that trial today's rule passed 7 of 41 prefixes whose estimated fronts miss the aims.
 Of three real runs of 50,000 evaluations, one said `settled` with an overpay of 34% by fine scores, which final scores did not confirm.
 The verdict now rests on [a calibrated range](../missing-share.md), and no neighbours are owed. Of 46 whole runs of the release, its rule passes none of the 14 that miss the aims, but only 22 of the 32 that meet them.
+[A wider limit](../missing-share.md#a-wider-limit-and-why-it-was-not-taken) would settle up to 43 of 50 good fronts of the main job, but nothing shows that it is safe on other campaigns.
 One search of team 01 stood still for 30,000 evaluations while it lacked 4%.
 Left to try: two halves of a search that share no finds, each of which judges the other.
 
