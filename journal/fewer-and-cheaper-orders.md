@@ -39,6 +39,8 @@ Old and new took turns three times, on wirings that nothing was tuned on, and wi
 
 A whole run of `16k-parts` at 1,500 evaluations spent 244 core-seconds on 543 orders, and then 127 on 510. Its fine scores were 30% cheaper too, by other changes or a quieter machine.
 
+An audit recounts every order. Each of its processes had interpreted the loops until that proved too slow, and they are now compiled once beforehand. 128 orders took 14.6 processor seconds, and take 7.
+
 ## What failed, or was not built
 
 - Counting GPUs' cards with `groupby` was slower than hashing them, as it kept 16,384 tuples alive for the garbage collector.

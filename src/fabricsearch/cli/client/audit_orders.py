@@ -13,13 +13,14 @@ from fabricsearch.fabric.assemble import compact_of_design
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.order.columns import require
+from fabricsearch.kernels.loops import expect_wirings
 from fabricsearch.service.system.lifetime import map_in_parallel
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.ordering import recounted
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 _AT_ONCE = 64
-"""One process takes so many. A plain quote has fewer, and so starts none."""
+"""One process takes so many. With no more, none is started."""
 
 
 def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
@@ -27,7 +28,8 @@ def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
     orders = (each for each in log if each.stage == "order" and each.outcome == "scored")
     jobs = [(saved, source.complete(saved.design)) for saved in orders]
     shares = [jobs[start : start + _AT_ONCE] for start in range(0, len(jobs), _AT_ONCE)]
-    check = partial(_problems, source.input())
+    check = partial(_problems, campaign := source.input())
+    expect_wirings(len(jobs), campaign.cluster.gpus)  # Once, before the processes are forked.
     each = map_in_parallel(usable_cores(), check, shares) if shares[1:] else map(check, shares)
     return chain.from_iterable(each)
 
