@@ -78,7 +78,7 @@ Final scores of 12 front wirings of team 02 went from 2.0 to 5.1 s for the seven
 At 131,072 GPUs, on four textbook builds of team 04 with a spine down, a packed run spent 0.3 to 0.4 s on it and a scattered one 4 to 12 s, in at most 0.7 GB for the whole process.
 A dearer wiring could pass the minute after which an evaluator counts as hung, so long balancing shows its progress between sweeps.
 
-A sweep takes about 20 ns a link. It lists and weighs its links afresh each time, which spares memory and is the first thing to speed up.
+A sweep then took about 20 ns a link, as it listed and weighed its links afresh each time. [It now lists them once, and takes like links as one](cheaper-fine-scores.md), which won most of that cost back.
 
 ## The screen and the race
 

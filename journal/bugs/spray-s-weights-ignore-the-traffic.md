@@ -28,4 +28,4 @@ Those runs' resilience was further off than their steps, and [mostly for another
 
 Tests: the last two in `tests/simulate/routing/test_spraying.py`, which are expected to fail for the screen, and `tests/simulate/fine/test_balancing.py`.
 
-Cost: none for a screen. A fine score of an uneven wiring takes three to six times as long, and a final one 2.5 times. An even wiring pays 3 to 7 ms in a fine score, and 0.08 s in a final one.
+Cost: none for a screen. A fine score of an uneven wiring first took three to six times as long, and a final one 2.5 times. [Most of that was won back](../cheaper-fine-scores.md). An even wiring pays 3 to 7 ms in a fine score, and 0.08 s in a final one.
