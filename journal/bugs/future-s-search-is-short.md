@@ -25,6 +25,23 @@ The author of what-ifs noted it, and had not measured it. A regret is against th
 | Climb from the future's best, through all the neighbours of six leaders in turn | On the last row it made 248 more screens. It gained 0.17% by the screen, and nothing by final scores. |
 | A larger budget | On the last row, after that climb, 1,000, 2,000 and 4,000 evaluations gained nothing. So even four times the cost finds that wiring only in some runs. |
 
-Neither brings it within reach of a default that is paid for every future. For a future that is far from today, raise `--evaluations` or submit it as a campaign.
+Neither helped with the search of that time.
+
+## With the later search
+
+Once the search added parts at a useful size, a larger budget did help. So a future now searches up to 800 wirings of its own, where it searched 200. These are for the last row's future, after a campaign of 3,200 evaluations. A miss is against the best wiring known, a mesh of six switches.
+
+| Seed | With 200: core-seconds, and the miss | With 800 |
+| --- | --- | --- |
+| 0 | 22, 2.32% | 44, nothing |
+| 1 | 28, 2.50% | 51, 0.55% |
+| 2 | 24, 0.73% | 35, 0.55% |
+| 3 and 4, run after the choice | Not run | 37 and 33, both 0.73% |
+
+The first three reached 800 by an extension. It costs such a future 1.5 to 2 times the core-seconds, at 256 GPUs. No other future or size was measured.
+
+A future still searches at most a quarter as many wirings as its campaign has. After a campaign of 600 evaluations, it missed 3.9% and 2.5% with two seeds, and 0.73% with `--evaluations 1000`.
+
+For a future that is far from today, raise `--evaluations` or submit it as a campaign.
 
 Test: `tests/service/web/test_short_searches.py`, which is expected to fail. After a campaign of one evaluation, the future's best trains for 2.5% more than a mesh of six switches.

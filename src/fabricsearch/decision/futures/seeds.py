@@ -20,8 +20,11 @@ from fabricsearch.search.mating import is_lean
 from fabricsearch.search.moves import Moves
 from fabricsearch.search.race.front import cover
 
-MOST_COVER, MOST_NEIGHBOURS, MOST_SEARCHED = 400, 200, 200
-"""Over all offers. After a short search the last two are a quarter of its wirings."""
+MOST_COVER, MOST_NEIGHBOURS, MOST_SEARCHED = 400, 200, 800
+"""Over all offers. After a short search the last two are a quarter of its wirings.
+
+journal/bugs/future-s-search-is-short.md has what the last one gains and costs.
+"""
 _LEADERS = 10
 _DEARER_GPUS = 1, 4, 16
 """A future that needs more of its fabric ranks wirings much as dearer GPUs do today."""
