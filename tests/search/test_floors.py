@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fabricsearch.cli.client.audit_segments import segment_problems
 from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.assemble import assemble
+from fabricsearch.search import passes
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import point_of, points_of
 from fabricsearch.search.ledger import digest_of
@@ -61,8 +62,13 @@ def is_beaten(result, front):
     return any(all(a <= b for a, b in zip(other, own, strict=True)) for other in others)
 
 
-@pytest.mark.parametrize("killed_at", [None, 150, 450])
-def test_the_front_and_the_rechecks_are_ordered_and_no_floor_prunes_a_bound(killed_at):
+@pytest.mark.parametrize(
+    ("killed_at", "is_long"), [(None, False), (150, False), (450, False), (None, True), (330, True)]
+)
+def test_the_front_and_the_rechecks_are_ordered_and_no_floor_prunes_a_bound(
+    killed_at, is_long, monkeypatch
+):
+    monkeypatch.setattr(passes, "is_long", lambda _: is_long)
     world = WorldOfFloors()
     explorer = Explorer(world.campaign, 300)
     world.run(explorer, workers=10, until=lambda: len(world.log) == killed_at)
