@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.ledger import Ledger
+from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.task import Task
 from fabricsearch.service.log.validation import check_result
 from fabricsearch.service.pool.engine import ScoringEngine
@@ -75,6 +76,19 @@ def test_a_screen_that_names_no_switch_is_made_again():
     assert fine_of(campaign, lacking) == fine_of(campaign, Task.recheck("fine", saved))
     assert not packed_screen(replace(saved, simulator="screen-7"))
     assert not packed_screen(replace(saved, stage="bound", simulator="bound-8"))
+
+
+def test_a_fine_score_that_waited_gets_the_screen_that_followed_its_bound():
+    saved, rechecks = screen_of(question(64, 256), PLANES), Rechecks()
+    saved = replace(saved, may_cost_more=False, after_bound=True)
+    rechecks.plan_apart()
+    rechecks.tell(replace(saved, stage="bound", simulator="bound-8", after_bound=False))
+    rechecks.request_fine(saved.key)
+    rechecks.tell(saved)
+    assert (task := rechecks.take()).screened == packed_screen(saved) != b""
+    rechecks.give_back(task)
+    rechecks.give_back(task)
+    assert [rechecks.take(), rechecks.take()] == [task, None]
 
 
 def test_a_ledger_and_its_successor_keep_what_fine_scores_need():

@@ -30,7 +30,7 @@ class Handover(Struct, frozen=True):
         parents = front[:: 1 + len(front) // MOST_OF_EACH]
         lean = [replace(parent, workloads={}, needs=b"") for parent in parents]
         rechecks = [t for t in queued if t.stage in RECHECKS and isinstance(t.design, Genome)]
-        return cls(lean, [replace(task, screened=b"") for task in rechecks[-MOST_OF_EACH:]])
+        return cls(lean, rechecks[-MOST_OF_EACH:])
 
 
 class Stopgap:
