@@ -40,6 +40,8 @@ Figures in bold are worse than 0.8.0's. The changes within one row were not time
 
 **The saved screen.** A fine score made its screen again, for the other placements' steps and for the worst switch. A screen now names that switch beside each workload's times, the search's ledger keeps those with the design, and the task brings them.
 That also serves phases and lists of layouts, whose other layouts were screened again too. A task that brings nothing makes the screen as before.
+A task first got its screen as it was asked for. But a promising bound is asked for both stages at once, so in a search of `examples/256.yaml` on four cores only 57% of the fine scores had one. It now gets the screen as it is handed out, and 98% did.
+With idle cores the two still run side by side, and the screen is then made twice. The times above are of scores that have their screens.
 Scores kept every bit on 132 wirings. On 250 others, a search's screen named the same switches as a plain one. The ledger's blocks and each fine task grow by about 120 bytes a workload, before compression.
 
 **Sheaves.** Each sweep of the balancing listed and weighed its links afresh, at 35 ns a link. The steps are now listed once, and like links are taken as one *sheaf*. The colouring that tells even fabrics already knew which those are.

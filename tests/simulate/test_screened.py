@@ -85,7 +85,8 @@ def test_a_fine_score_that_waited_gets_the_screen_that_followed_its_bound():
     rechecks.tell(replace(saved, stage="bound", simulator="bound-8", after_bound=False))
     rechecks.request_fine(saved.key)
     rechecks.tell(saved)
-    assert (task := rechecks.take()).screened == packed_screen(saved) != b""
+    task = rechecks.take()
+    assert task.screened == packed_screen(saved) != b""
     rechecks.give_back(task)
     rechecks.give_back(task)
     assert [rechecks.take(), rechecks.take()] == [task, None]
