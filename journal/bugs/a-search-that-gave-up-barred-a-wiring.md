@@ -1,6 +1,6 @@
 # A search that gave up on an order barred the wiring for good
 
-Kind: a wrong answer. Status: fixed where no order is found. An order that is found, and is over a limit, still counts without a proof.
+Kind: a wrong answer. Status: fixed where no order is found, though a few wirings now have no verdict. An order that is found, and is over a limit, still counts without a proof.
 
 A model that read 0.8.0 found it. One run of `benchmarks/16k-parts.yaml` saved 5 failed orders among 543, each with "no way was found". Two of those wirings can be built.
 
@@ -20,7 +20,9 @@ A second run of that campaign had one failed order, with a proof, and nothing le
 
 Wrong guesses: I took all five for failures of bundling. The first mender with splitters still counted connectors, and so spent its tries on turning cables into splitters. Trying splitters for every order over 0.5% made two take 18 and 28 s, for nothing. Putting `max_cost` in the programme with no cost settled none of three cases, in 36 to 74 s.
 
-Left: a wiring's cost and power are those of its order, also where that is not proved to be the best. So one whose order is over a limit is saved as failed, and its reason then ends with "in the best order that was found". Team 07 has four such in a run, and 2,000 random quotes had three.
+Left: some wirings get no verdict. Of 150 searches of random quotes, four had met a failed order, and at least two of those now end with a wiring left out (seeds 810118 and 810236). In the three wirings that were traced, only shuffles can seat the links. The exact programme has an answer, since it only counts their legs, and no bundles are found for it. Bundles would have to be variables of the programme.
+
+Also, a wiring's cost and power are those of its order, also where that is not proved to be the best. So one whose order is over a limit is saved as failed, and its reason then ends with "in the best order that was found". Team 07 has four such in a run, and 2,000 random quotes had three.
 Taking those for faults would leave most capped campaigns unsettled, with a member that nobody can buy. It is the same gap by which [a dear order](shuffles-can-leave-a-wide-gap.md) can take any wiring off a front.
 
-Tests: `tests/fabric/test_full_switches.py`. Cost: a wiring with no verdict is tried three times, for up to about 20 s each.
+Tests: `tests/fabric/test_full_switches.py`, of which one is expected to fail. Cost: a wiring with no verdict is tried three times, for up to about 20 s each.

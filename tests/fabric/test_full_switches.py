@@ -11,7 +11,9 @@ from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.laying import search
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.simulate.ordering import order_result
+from tests.open_bugs import open_bug
 from validation.quotes.cases import case, parsed
+from validation.quotes.fronts import campaign_of
 
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 QUOTE = BENCHMARKS / "16k-parts.yaml"
@@ -52,6 +54,12 @@ def test_a_search_that_gives_up_saves_no_verdict(monkeypatch):
     values, genome = case(1)
     with pytest.raises(SolverFault, match="though one may exist"):
         ordered(genome, parsed(values))
+
+
+@open_bug("a-search-that-gave-up-barred-a-wiring", raises=SolverFault)
+def test_a_wiring_that_only_shuffles_could_seat_gets_an_order_or_a_proof():
+    leaves = Attached(200, 43, stride=2, dimensions=(Dimension("mesh", 200, 3, 2, 10),))
+    assert ordered(Genome((leaves,)), parsed(campaign_of(810236, 30)))
 
 
 def test_a_limit_on_power_that_no_order_can_keep_is_proved():

@@ -21,6 +21,7 @@ from random import Random
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.client import Client, Saved
+from fabricsearch.fabric.errors import SolverFault
 from fabricsearch.kernels.loops import compile_loops
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.quotes.cases import case
@@ -44,7 +45,10 @@ def figures_by_ordering_all(source):
     """By key, each re-checked wiring that can be bought: its cost, step, fragility and power."""
     evaluator, found = Evaluator(source.input()), {}
     for fine in (each for each in source.results("fine") if each.outcome == "scored"):
-        order = evaluator.score(evaluator.rebuild(fine.design), "order")
+        try:
+            order = evaluator.score(evaluator.rebuild(fine.design), "order")
+        except SolverFault:  # It has no verdict, so a front that holds it is reported.
+            continue
         if order.outcome == "scored":
             found[fine.key] = order.cost, fine.step_time_s, -fine.resilience, order.watts
     return found
