@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import msgspec
 import pytest
@@ -133,19 +134,39 @@ async def test_later_contenders_outlive_archiving_in_a_full_store_on_every_serve
         assert {stage: await reader.contenders(None, campaign, stage) for stage in STAGES} == before
 
 
-@simulated()
-async def test_a_full_store_keeps_a_log_from_which_later_orders_have_brought_results_back(world):
+async def order_the_cheap_ones_dearly(world, campaign):
     def dear(*about):
         saved = SavedOrder(1000, False, (99_000,))
         return msgspec.structs.replace(usual(*about), cost=99_000, order=saved)
 
-    api, campaign = api_of(world), await put_away(world)
     usual, world.physics.result = world.physics.result, dear
     log = msgspec.convert(world.store.results[campaign], list[Result])
     ordered = {result.key for result in log if result.stage == "order"}
     for result in log:
         if result.stage == "screen" and result.key not in ordered and result.cost <= 2000:
-            await api.order(campaign, result)
+            await api_of(world).order(campaign, result)
+
+
+@simulated()
+async def test_a_full_store_keeps_a_log_from_which_later_orders_have_brought_results_back(world):
+    await order_the_cheap_ones_dearly(world, campaign := await put_away(world))
+    await check_that_archiving_waits_for_room(world, campaign)
+
+
+@simulated()
+async def test_so_it_does_if_the_orders_came_while_the_summary_was_being_written(world):
+    async def overtaken(view, *guards, write=View.write_summary):
+        await order_the_cheap_ones_dearly(world, view.campaign)
+        await view.refresh()
+        return await write(view, *guards)
+
+    with mock.patch.object(View, "write_summary", overtaken):
+        campaign = await put_away(world)
+    await check_that_archiving_waits_for_room(world, campaign)
+
+
+async def check_that_archiving_waits_for_room(world, campaign):
+    api = api_of(world)
     before = {stage: await api.contenders(None, campaign, stage) for stage in STAGES}
     world.store.is_full = True
     with pytest.raises(StoreFull, match="needs a little room"):

@@ -166,12 +166,18 @@ async def _by_deleting_alone(store: Store, view: View, guards: list[Guard]) -> b
 
 
 async def _lacks_what_orders_brought_back(summary: Tally, view: View) -> bool:
-    """An order that is newer than the summary can make a member of a result that it had dropped."""
+    """An order that the summary has not weighed can make a member of a result that it dropped.
+
+    The summary may even hold that order, if it came while the summary was being written.
+    """
     tally = view.tally
-    if (orders := tally.overruling(tally.position)).position <= summary.position:
-        return False
+    orders = tally.overruling(tally.position)
     for stage in SCORED_STAGES:
-        kept = {*summary.stages[stage].kept(), *tally.stages[stage].marked}
+        part = summary.stages[stage]
+        stamps = part.payable_of, part.contenders_of
+        if all((stamp[1] if stamp else 0) == orders.position for stamp in stamps):
+            continue
+        kept = {*part.kept(), *tally.stages[stage].marked}
         needed = *await view.payable_front(stage, tally, orders), *await view.contenders(stage)
         if not kept.issuperset(needed):
             return True
