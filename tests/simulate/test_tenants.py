@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 from msgspec import UNSET
+from msgspec.structs import asdict
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.layouts import with_each_choice
@@ -72,7 +73,12 @@ def test_equal_jobs_agree_with_copies_and_nearly_equal_ones_nearly(stage):
         return scored(with_wide_switches(MOE, *jobs, **cluster), thin_tree(2), stage).workloads
 
     equal = step(twin, mix("moe", "twin"))
-    assert equal["mix"].packed_s == pytest.approx(step(twin, copies)["mix"].packed_s, 1e-9)
+    copied = asdict(step(twin, copies)["mix"])
+    for name, figure in asdict(equal["mix"]).items():
+        is_drawn = (stage, name) == ("fine", "scattered_s")  # Tenants have other draws than copies.
+        assert figure == copied[name] or figure == pytest.approx(
+            copied[name], 2e-3 if is_drawn else 1e-9
+        )
     assert equal["mix: twin"].packed_s == pytest.approx(equal["mix"].packed_s, 1e-9)
     assert equal["mix: moe"].slowdown > 1.5
     nearly = step(near, mix("moe", "twin"), **packed)["mix"]

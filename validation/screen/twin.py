@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 
 from fabricsearch.fabric.reach import connectivity
+from fabricsearch.simulate.damage import with_switches_down, without_switch
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
@@ -61,6 +62,8 @@ def differences(case):
         )
         worst = worst_failures(screen, [packed], cut_off=cut_off)[0][0]
         gaps["worst failure"] = _gap([worst.step_s], [worst_s])
+        if planes := sorted({*switches} - {*tabled}):
+            gaps["whole planes"] = max(_plane_gap(case, screen, packed.loads, n) for n in planes)
     if cluster.nic_failover == "port":
         size, every = cluster.gpus_per_server, range(graph.gpus, graph.gpus + graph.switches)
         by_position = cluster.port_pairing == "position"
@@ -76,6 +79,14 @@ def _is_a_plane(fabric, switch):
     node, leaves = fabric.node_of[switch - fabric.compact.gpus], fabric.ports.leaf.T
     has_all = any(set(own[own >= 0].tolist()) == {node} for own in leaves)
     return has_all and fabric.by_position and len(leaves) > 2
+
+
+def _plane_gap(case, screen, loads, switch):
+    """Its outage must have the paces of the wiring that never had that switch's cables."""
+    whole, graph = screen.fabric, with_switches_down(case.graph, [switch])
+    outage = Screen(without_switch(whole, whole.node_of[switch - graph.gpus]), screen.cluster)
+    naive = naive_paces(graph, screen.cluster, whole.forwarding, loads, [])[None]
+    return _gap([outage.pace(load) for load in naive], list(naive.values()))
 
 
 def _gap(ours, theirs):

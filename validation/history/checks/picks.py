@@ -10,6 +10,8 @@ from validation.history.record import ok
 
 WORTH, MOST_REGRET, LEAST_GAP = 0.001, 0.005, 0.01
 FEWEST_PEERS, LEAST_DELAY = 200, 0.03
+SURELY_NEAR = 1.05
+"""The gap counts wirings within 10% of the best estimate, which the record does not show."""
 LINK_STOPS, SWITCH_STOPS = 0.0068 + 2 * 0.004, 0.0061
 RESTART_YEARS = 25 / (365 * 24 * 60)
 
@@ -107,7 +109,7 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
     stand_ins = scored if stages[1] == "final" else ()
     twins = payable((r for r in c.upto(upto, stages[0]) if r["key"] in stand_ins), c.upto(upto))
     worth, most_share = (MOST_REGRET, math.inf) if only_likely else (WORTH, 1)
-    share_of = _by_peers(c, upto, fastest, gap) if only_likely else lambda _: 1 - gap
+    share_of = _by_peers(c, upto, question, fastest, gap) if only_likely else lambda _: 1 - gap
     return [
         r["key"]
         for r in earlier
@@ -118,22 +120,28 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
     ]
 
 
-def _by_peers(c, upto, fastest, gap):
+def _by_peers(c, upto, question, fastest, gap):
     """What would be left of a screen's step. While all are peers, the standing states their gap."""
     if (count := len(c.upto(upto, "fine"))) <= FEWEST_PEERS:
         return lambda _: 1 - gap
     screens = {r["key"]: r["step_time_s"] for r in candidates(c, "screen", upto, {}, True)}
     fine = (r for r in candidates(c, "fine", upto, {}, True) if r["key"] in screens)
-    pairs = sorted((screens[r["key"]], r["step_time_s"]) for r in fine)
+    passing = (r for each in ("fine", "final") for r in candidates(c, each, upto, question, True))
+    price = question["gpu_price"]
+    near = SURELY_NEAR * min((training(c, r, price)[0] for r in passing), default=0)
+    pairs = sorted(
+        (screens[r["key"]], r["step_time_s"], training(c, r, price)[1] <= near) for r in fine
+    )
     always = max(0, FEWEST_PEERS - count + len(pairs))  # Those left out may be the fastest.
 
     def delay(step_s):
         return math.log(max(1, step_s / fastest)) + LEAST_DELAY
 
     def share_of(r):
-        peers = ((a, b) for n, (a, b) in enumerate(pairs) if n < always or a <= r["step_time_s"])
-        shed = max((math.log(a / b) / delay(a) for a, b in peers), default=0)
-        return min(1, math.exp(-shed * delay(r["step_time_s"])))
+        peers = [each for n, each in enumerate(pairs) if n < always or each[0] <= r["step_time_s"]]
+        shed = max((math.log(a / b) / delay(a) for a, b, _ in peers), default=0)
+        by_gap = (b / a for a, b, is_near in peers if is_near)
+        return min(1, math.exp(-shed * delay(r["step_time_s"])), *by_gap)
 
     return share_of
 
