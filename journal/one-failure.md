@@ -28,6 +28,8 @@ One tenant's screen went from 43% under its own outage to 53% over its final ste
 
 The longer of the two steps stands, so every bound that rested on the table is still sound. Only a screen that no rival has stopped gets so far. A failure that costs under 2% is not screened again. The sweep above ran with 1%, which made HPN's screen at 16,384 GPUs three quarters dearer and changed none of its figures.
 
+That left bounds unable to reach a confirmed rival, so [the worst guess is now confirmed too](bounds-and-outages.md).
+
 ## A tenant's suspects
 
 Adding the neighbours' own suspects was the first idea. But a switch can slow no tenant alone and still crowd two onto one link, since each alone is held back by its ports.
