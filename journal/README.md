@@ -6,39 +6,46 @@ The reviews, second readings and independent checks that these pages mention wer
 
 ## The decisions of 0.9.0
 
+- [Bounds after outages, and what still costs a screen its time](bounds-and-outages.md)
 - [A cap stays a future, and does not become a parameter of an order](capped-copy-stays.md)
+- [Cheaper fine scores, and why they are not halved](cheaper-fine-scores.md)
+- [Fewer and cheaper orders](fewer-and-cheaper-orders.md)
+- [Reading a front that orders have changed](fronts-at-costs-to-pay.md)
 - [A campaign and its futures are one unit](life-of-futures.md)
 - [A list of layouts in which none is special](no-special-layout.md)
 - [Giving each wiring one cost, the one that is paid](one-cost-a-wiring.md)
 - [One model of a failure](one-failure.md)
 - [Picks and fronts, held against scoring every wiring](picks-by-brute-force.md)
+- [A question on a million results](questions-from-segments.md)
+- [Orders in a campaign's last seconds](race-orders.md)
+- [Holding each wiring to the gains of its peers](race-peers.md)
+- [Matching with a range tree](range-tree.md)
 - [A second reading of the checks that changed in 0.9.0](second-reading-of-0.9.0.md)
 - [Spraying by the loads](spraying-by-the-loads.md)
 - [What testers tried on the way to 0.9.0, and what they left](testing-0.9.0.md)
 - [What counts as a standby](what-counts-as-a-standby.md)
+- [Adding parts whole, and pairing the front's members](whole-parts-and-pairings.md)
 
 ## Bugs of 0.9.0
 
 ### Open bugs in 0.9.0
 
 - [An order of over 640 KiB is saved without its layout](bugs/a-large-order-loses-its-layout.md)
-- [The year's stops leave out a plane's only trunk, for jobs with no failover](bugs/a-planes-only-trunk-stops-no-job.md)
-- [A wiring that only just fits its site is refused](bugs/a-site-that-only-just-fits-is-refused.md)
-- [Equal tenants of a mix all get the slowest one's step](bugs/equal-tenants-take-the-slowest-s-step.md)
-- [A future forgets a stated value that equals its preset's](bugs/future-forgets-a-value-equal-to-the-preset.md)
+- [A capped copy weighs only the wirings that its campaign has found](bugs/capped-copy-does-not-search.md)
+- [The screen is too fast for wide all-to-alls with hosts out of use](bugs/drained-all-to-alls-screen-too-fast.md)
 - [A future's short search can miss a wiring that is good only there](bugs/future-s-search-is-short.md)
-- [An undivided search gives its islands 7% of its first thousand proposals](bugs/islands-get-less-than-their-share.md)
-- [A long catalogue holds the breeder in its first step for minutes](bugs/long-catalogue-never-starts.md)
 - [Luck in fine scores pushes good wirings off the front](bugs/luck-pushes-wirings-off-the-front.md)
 - [The estimate of memory is too high for software that is leaner than stock Megatron-Core](bugs/memory-is-overstated-for-leaner-software.md)
-- [Where one switch is a whole plane of three or more, scores and outages differ](bugs/one-switch-as-a-whole-plane.md)
 - [The race makes about twice the re-checks that the waves did](bugs/race-doubles-the-re-checks.md)
 - [The screen misjudges what neighbours cost a tenant on a thin fabric](bugs/screen-misjudges-tenants.md)
 - [The screen waits too long for the stage with the unluckiest hashes](bugs/screen-overrates-unlucky-hashes.md)
 - [The screen's short cuts for scattered jobs miss their tolerances](bugs/shared-rounds-differ-from-true-shuffles.md)
+- [Where a GPU's leaves share uneven spines, its ports' order is arbitrary and matters](bugs/shared-spines-leave-the-ports-order-open.md)
+- [On PostgreSQL with syncs of 3 s, a submission takes about a minute](bugs/slow-syncs-outlast-a-submission.md)
 - [Some orders are dearer than those of 0.7.0](bugs/some-orders-are-dearer-than-0-7-0-s.md)
 - [A screen that is dropped at a budget's end can be computed again with no fault](bugs/surplus-screens-are-made-again.md)
-- [Uneven experts put too much on shared links](bugs/uneven-experts-overload-shared-links.md)
+- [The screen's failed step can be far above its own outage](bugs/the-failure-table-is-harsher-than-the-outage.md)
+- [A wiring whose screen is not resilient enough is never re-checked for a limit on resilience](bugs/underrated-resilience-hides-a-pick.md)
 
 ### Lost data and leaks in 0.9.0
 
@@ -48,9 +55,12 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Archiving a campaign of 0.8.0 dropped fields from its input](bugs/archive-strips-the-input.md)
 - [A backup during `pg_restore` was empty, and replaced the good file](bugs/backup-during-pg-restore-is-empty.md)
 - [The first backup after an upgrade replaced 0.8.0's, which was the only way back](bugs/backup-replaces-0.8.0-s-way-back.md)
+- [Up to half of a search's wirings took an exact screen that was already dominated](bugs/bounds-could-not-reach-confirmed-rivals.md)
+- [A revocation that was cut short could leave a viewer's token](bugs/cut-short-revocation-leaves-a-viewer.md)
 - [An old primary's disk passed, though the standby that had the commits was up](bugs/old-disk-passes-a-reachable-witness.md)
 - [A refused deletion had already deleted the futures](bugs/refused-delete-drops-futures.md)
 - [`--storage replicated` also waived `fsync`](bugs/replicated-storage-waived-fsync.md)
+- [One result under an unknown offer failed its campaign](bugs/unknown-offer-fails-a-campaign.md)
 - [Files without prices told a vendor the buyer's cap](bugs/unpriced-files-name-the-cap.md)
 - [Viewers' tokens outlasted the team's token that made them](bugs/viewers-outlasted-their-maker.md)
 - [`whatif` wrote its answer over the user's own future](bugs/whatif-overwrites-its-input.md)
@@ -64,10 +74,15 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Under DeepEP, a hot expert sent a token twice to its server](bugs/a-hot-expert-sent-a-token-twice.md)
 - [A layout that cannot fit in memory won, and `evaluate` did not say so](bugs/a-layout-that-cannot-fit-won.md)
 - [In an earlier phase, a layout was not charged for the GPUs that it leaves idle](bugs/a-layout-was-not-charged-for-idle-gpus-in-a-phase.md)
+- [The year's stops left out a plane's only trunk, for jobs with no failover](bugs/a-planes-only-trunk-stops-no-job.md)
+- [A search that gave up on an order barred the wiring for good](bugs/a-search-that-gave-up-barred-a-wiring.md)
+- [A wiring that only just fits its site is refused](bugs/a-site-that-only-just-fits-is-refused.md)
 - [A solver's lack of memory, or its bug, made a wiring unbuildable](bugs/a-solver-s-fault-became-a-verdict.md)
 - [The future with wider expert groups assumed that all their traffic is hidden](bugs/a-usual-future-guessed-the-software.md)
+- [Layers that were added to a config's or a preset's model had no experts](bugs/added-layers-have-no-experts.md)
 - [Archiving dropped wirings that were the pick of a question](bugs/archive-drops-possible-picks.md)
 - [The archive of a campaign of 0.8.0 forgot its capped pick](bugs/archive-forgets-an-old-capped-pick.md)
+- [Archiving in a full store drops a member that a later order had brought back](bugs/archive-on-full-disks-drops-what-an-order-brought-back.md)
 - [`audit` said that it had recounted the orders of 0.8.0, and skipped them all](bugs/audit-skips-old-orders.md)
 - [`parallel: auto` listed layouts that Megatron-Core refuses](bugs/auto-listed-layouts-that-megatron-refuses.md)
 - [A cap that was typed as shown dropped its wiring](bugs/cap-as-shown-drops-its-wiring.md)
@@ -80,23 +95,29 @@ The reviews, second readings and independent checks that these pages mention wer
 - [`diff --max-order` compared the capped copy](bugs/diff-compares-the-capped-copy.md)
 - [An offer that has run dry keeps its campaign from settling](bugs/dry-offer-never-settles.md)
 - [Equal tenants of a mix straddled servers](bugs/equal-tenants-share-servers.md)
+- [Equal tenants of a mix all got the slowest one's step](bugs/equal-tenants-take-the-slowest-s-step.md)
 - [Experts' memory was divided by `tp` where nothing shards them](bugs/experts-memory-was-divided-by-tp.md)
 - [`export out out/recommended` passed the cap](bugs/export-by-a-folder-s-role-passes-the-cap.md)
 - [A vendor's list with crossed planes was exported as crossed, and scored as swapped](bugs/export-keeps-crossed-ports.md)
 - [A vendor's list was exported with cables in ports that the ordered switch lacks](bugs/export-names-ports-the-switch-lacks.md)
 - [Under `spray`, a score's failed switch and its outage weigh trunks differently](bugs/failed-switch-keeps-its-spray-weights.md)
 - [The final stage never failed the switch that drives a neighbour onto a tenant's links](bugs/final-misses-a-tenants-worst-switch.md)
-- [A final score could miss the worst spine of an uneven, sprayed wiring](bugs/final-misses-the-worst-sprayed-spine.md)
+- [Fine and final scores could miss the worst spine of an uneven, sprayed wiring](bugs/final-misses-the-worst-sprayed-spine.md)
 - [The fine stage overruled its own run of a failure](bugs/fine-keeps-a-harsh-failure.md)
 - [Once orders were saved, a front listed beaten wirings and left out unbeaten ones](bugs/front-lists-dominated-wirings.md)
 - [A front that was read while its campaign was archived lacked members](bugs/front-read-while-archiving-lacks-members.md)
+- [A future forgot a stated value that equalled its preset's](bugs/future-forgets-a-value-equal-to-the-preset.md)
 - [A future reset stated fields that its file did not change](bugs/future-resets-what-it-does-not-change.md)
 - [A future's own GPU price was ignored if it was the campaign's](bugs/future-s-price-is-ignored.md)
 - [A half-made capped copy settled a wrong pick](bugs/half-made-copy-answers.md)
+- [Hosts with hexadecimal names were ranked wrongly](bugs/hexadecimal-hosts-are-ranked-wrongly.md)
 - [`import` proposed that a GPU has both of its ports in one plane](bugs/import-pairs-ports-against-their-names.md)
 - [An outage let a job of one server run on GPUs that were down](bugs/job-runs-in-a-dead-rack.md)
+- [The JSON of `score` and `evaluate` did not say that a wiring cannot be bought](bugs/json-hides-a-failed-order.md)
+- [A key could name its screen though it had fine or final scores](bugs/key-names-a-less-precise-result.md)
 - [A step's last bit makes a dearer equal the fastest](bugs/last-bit-makes-the-fastest.md)
 - [A leftover `max-order-N.zip` answered for another campaign](bugs/leftover-copy-answers.md)
+- [Two full switches passed one lack of a cage to and fro](bugs/mending-passed-a-lack-to-and-fro.md)
 - [A mix of n unlike tenants showed one n-th of the year's stops](bugs/mix-hides-stops.md)
 - [The NetBox export gave Ethernet interfaces to switches that were scored as InfiniBand](bugs/netbox-calls-infiniband-ethernet.md)
 - [The NetBox export called single-mode fibre multimode](bugs/netbox-guesses-the-medium.md)
@@ -104,6 +125,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [The offline report misstated its what-if, and a capped pick](bugs/offline-report-misstates-its-question.md)
 - [After an upgrade, an archived campaign still answered `settled: true`](bugs/old-archive-says-settled.md)
 - [A run of 0.8.0 was told that the layout of its pick "is left out"](bugs/old-run-is-told-its-layout-is-left-out.md)
+- [Where one switch is a whole plane of three or more, scores and outages differed](bugs/one-switch-as-a-whole-plane.md)
 - [`evaluate` and `front.csv` gave a wiring its floor, though its order was saved](bugs/one-wiring-has-two-costs.md)
 - ["You can order this" stands beside a verdict that is not `settled`](bugs/order-advised-beside-an-open-verdict.md)
 - [An ordered wiring kept its price's failure rates, optics and phases' power](bugs/orders-leave-the-prices-parts.md)
@@ -124,10 +146,14 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A tenant's run ended before its slower neighbour had begun to send](bugs/tenant-ends-before-its-neighbour-sends.md)
 - [The first of a job's layouts stood for all of them](bugs/the-first-layout-stood-for-all.md)
 - [The stress test credited the other routing with resilience that it does not give](bugs/the-stress-test-forgot-the-other-layouts.md)
+- [`site_starts: [8,192]` was read as two sites](bugs/thousands-in-site-starts.md)
+- [Twins that agree make the race sure of a wiring that is unlike them](bugs/twins-blind-the-race.md)
 - [An order bought two copper cables for one cage, and a splitter cable could not be quoted](bugs/two-cables-in-one-cage.md)
 - [Wirings with no order filled half of the front, and hid those that can be bought](bugs/unbuyable-wirings-hold-the-front.md)
+- [Uneven experts put too much on shared links](bugs/uneven-experts-overload-shared-links.md)
 - [The report for a vendor could have no wirings, and said nothing of it](bugs/unpriced-report-is-empty.md)
 - [After an upgrade, a capped question ignored its copy](bugs/upgrade-forgets-the-capped-pick.md)
+- [After an upgrade, a cancelled extension read `settled`](bugs/upgrade-settles-a-cancelled-extension.md)
 - [A vendor's list was exported with one splitter's plug in two cages](bugs/vendor-s-ports-tear-a-splitter.md)
 - [A proposal was said to be beaten, for less money, by a wiring that cannot be ordered](bugs/verdict-names-an-unbuyable-wiring.md)
 - [A what-if on a cancelled campaign never settled](bugs/what-if-of-a-cancelled-campaign.md)
@@ -144,6 +170,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A cluster that was restored into a full store shut its own nodes out](bugs/full-restored-store-shuts-nodes-out.md)
 - [A worker with `--idle-exit-s` stayed for as long as its cluster had no quorum](bugs/idle-worker-stays-without-a-quorum.md)
 - [A slow leader handed the lead to a node that a follower could not hear](bugs/leader-yields-to-a-node-that-reaches-fewer.md)
+- [A long catalogue holds the breeder in its first step for minutes](bugs/long-catalogue-never-starts.md)
 - [On a slow database, many readers stopped a server](bugs/quick-reads-made-a-slow-barrier-fail-for-ever.md)
 - [The chart could not upgrade](bugs/the-chart-could-not-upgrade.md)
 - [Workers ignored a database that had gone back](bugs/workers-ignored-a-restored-database.md)
@@ -159,24 +186,46 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Why the database refused a server was public, and missing from its log](bugs/an-outage-s-reason-was-public-and-not-logged.md)
 - [After `archive`, commands could not find a finalist that the service keeps](bugs/archived-finalist-is-not-found.md)
 - [A waiting `whatif` resumed a cancelled future](bugs/cancelled-future-is-resumed.md)
+- [A damaged note of a what-if failed every later one](bugs/damaged-what-if-blocks-the-next.md)
+- [Each order makes the breeder and the planner read the whole log again](bugs/each-order-reread-the-log.md)
+- [A poor finalist that is scored first calls for thousands of re-checks](bugs/early-finalist-orders-re-checks.md)
+- [An export took a chassis for an absent port, and passed Junos's port 32 of 32](bugs/export-misreads-chassis-and-junos-ports.md)
 - [Extending a running campaign did not try its left-out wirings again](bugs/extension-does-not-retry-left-out.md)
 - [Resuming a campaign multiplied its limits, and the largest could not be given more time](bugs/extensions-multiply-the-limits.md)
 - [A slow wiring was given up because of a rival's floor](bugs/floor-makes-a-search-give-up.md)
+- [The floor plan left out routes through a hall with no racks](bugs/floor-omits-a-hall-of-cables.md)
 - [On a full disk, one `shortlist` made a finished run unreadable](bugs/full-disk-locks-a-finished-run.md)
+- [`import` proposed to leave out a plane whose ports name no GPU](bugs/import-leaves-out-a-plane-that-names-no-gpu.md)
 - [`import` advised `FILE@OFFER`, and then refused it](bugs/import-refuses-its-own-advice.md)
+- [An undivided search gives its islands 7% of its first thousand proposals](bugs/islands-get-less-than-their-share.md)
 - [A few kills of a planner failed its campaign as "damaged"](bugs/killed-planner-fails-its-campaign.md)
+- [A link to a beaten wiring opened nothing, and any link landed far above its wiring](bugs/link-to-a-beaten-wiring-opens-nothing.md)
+- [The list said "running" while every worker was dead](bugs/list-hides-a-stall.md)
 - [Futures were listed as a team's campaigns](bugs/list-shows-futures.md)
+- [Four notes that misled, or were missing](bugs/notes-that-misled.md)
+- [A dump of 0.8.0 that was restored over upgraded tables was never upgraded](bugs/old-dump-over-new-tables-never-upgrades.md)
 - [No command read an earlier release's run whose later `score` was interrupted](bugs/old-folder-unreadable.md)
 - [Scoring a vendor's list renamed every device in a saved order's cable list](bugs/one-key-had-two-cable-lists.md)
 - [A request for an order never woke a pool that had scaled to zero](bugs/order-never-wakes-the-pool.md)
+- [An open wiring closed when fine scores arrived](bugs/page-closes-a-wiring-that-is-read.md)
+- [An extension, and a what-if that a reload ended, left no sign on the page](bugs/page-confirms-no-extension-or-what-if.md)
+- [A probe's order passes its place to the next twin](bugs/probes-chase-their-orders.md)
+- [The proposal form took raw JSON under bare keys](bugs/proposal-form-wants-raw-json.md)
+- [Reads waited for a node that had lost power](bugs/read-waits-for-a-dead-node.md)
+- [A long search slowed to a third in the last 4% of its budget](bugs/recalls-slow-a-long-search-s-end.md)
 - [A server that refused a later release's store took requests first](bugs/refused-server-writes-first.md)
+- [A served campaign's report advised commands for a folder that did not exist](bugs/report-advises-a-folder-that-is-not-there.md)
+- [Small faults of the pages](bugs/small-faults-of-the-pages.md)
 - ["To spend more" offers a wiring that ties in time](bugs/spend-more-buys-no-speed.md)
+- [Cancelling a long campaign read its whole log](bugs/stale-view-reads-the-whole-log.md)
 - [A fault run that stalled was said to have lost 9,800 results](bugs/stalled-run-reports-false-losses.md)
+- [A new breeder and its readers each opened the log](bugs/successor-opens-its-log-twice.md)
 - [A test's work ran between the ticks that count it](bugs/test-s-work-runs-between-the-ticks.md)
 - [A test relied on the search to re-check a wiring with a dear order](bugs/test-waits-on-luck-for-a-dear-order.md)
 - [After an upgrade, a quote that had been waiting passed on an empty front](bugs/upgrade-drops-a-waiting-quote-s-front.md)
 - [Requests that came together gave a team more than 100 viewers' tokens](bugs/viewers-passed-their-limit.md)
 - [A what-if gave no warning of a model that cannot fit](bugs/what-if-has-no-memory-warning.md)
+- [A call that met an election waited 6 s for the old leader](bugs/witness-waits-for-the-silent-leader.md)
 
 ## The decisions of 0.8.0
 
