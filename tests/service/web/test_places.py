@@ -30,6 +30,8 @@ from tests.service.web.test_verdicts import service as service
 pytestmark = needs_chromium
 
 CHEAP = json.dumps({"name": "cheap GPUs", "cluster": {"gpu_price": 500}})
+UNEVEN = cable_list(4, 3).rpartition("\n")[0]
+"""One leaf lacks an uplink, so no search finds it and gives it a fine score."""
 
 
 def file_of(evaluations, prefix=""):
@@ -64,7 +66,7 @@ def test_the_list_says_that_no_worker_is_there(browser, tmp_path):
 
 
 def test_a_wiring_that_is_only_read_stays_open_when_fine_scores_arrive(page, service, campaign):
-    key = campaign.score(cable_list(4, 3), "screen", name="screened").key
+    key = campaign.score(UNEVEN, "screen", name="screened").key
     polls = f"**/ui/campaigns/{campaign.id}?*"
     page.route(polls, lambda route: route.continue_(url=f"{route.request.url}&stage=screen"))
     page.goto(address_of(service, campaign))
@@ -90,7 +92,7 @@ def test_a_link_opens_a_beaten_wiring_and_goes_to_it(page, service, campaign, st
 
 
 def test_a_link_opens_a_wiring_that_has_only_a_screen(page, service, campaign):
-    key = campaign.score(cable_list(4, 3), "screen", name="screened").key
+    key = campaign.score(UNEVEN, "screen", name="screened").key
     page.goto(address_of(service, campaign, f"?open={key}"))
     expect(page.locator(f".design[data-key='{key}']:not(.muted)")).to_be_visible()
     expect(page.locator("#absent")).to_contain_text("stays open with screen scores")
