@@ -69,3 +69,28 @@ Another model, which wrote none of them, read these.
 | `true_cursors` | Equal | `faults/` requires the whole front exactly after an overruling order. `validation/history` also allows it where a campaign has floors and no client saw that part of its log, which it cannot decide. Streams have no such excuse. |
 | `bounds_beaten` | Stricter | In `faults/` a screen with only a floor no longer counts as beating a bound. The other two checkers count it at its order's cost, and refuse a finished front with a floor. |
 | The xfails removed from `test_solver`, `test_lucky_finalist`, `test_spraying` and `test_tenants` | Stricter | Each test has its old input and bound. Spraying in the screen stays a strict xfail. Two tests of `test_solver` now run on today's defaults. |
+
+## The changes after bfa0a82b
+
+A third model, which wrote none of them, read every changed line of the tests, checkers and benchmarks, and every new test.
+
+| Check | Verdict | Why, and what restores it |
+| --- | --- | --- |
+| "Worst failure" in `validation/screen/twin.py` (539e9531) | Was looser, now mended | It rightly leaves out a leaf that is a whole plane, but nothing naive then checked what is scored in its place. The twin now holds that outage's paces to those of the wiring without the switch. Run on the 25 such wirings among 1,200 seeds, the largest difference was 4e-12. |
+| `challengers` in `validation/history/checks/picks.py` (af117a97, 03e76e7e) | Was looser, now mended | Past 200 fine scores it follows the product's [narrower rule](race-peers.md), which is a weaker promise than 0.8.0's and is documented as one. But it had dropped the gap among peers, and no test reached it. It now has that gap for peers within 5% of the best, and `tests/faults/test_owed_rechecks.py` plants an owed wiring for each half of the rule. |
+| `test_equal_jobs_agree_with_copies_and_nearly_equal_ones_nearly` (3990e829) | Was looser, now mended | It had compared a mix's whole score with that of `copies`, and then only the packed step. Every figure is held to 1e-9 again, except the fine stage's scattered step. That has other draws, differs by 0.1%, and is held to 0.2%. |
+| `figures_by_ordering_all` in `validation/quotes/fronts.py` (2faa007f) | Was looser, now mended | It passed over every solver's fault, an order that fails its check included. Now it passes over only a search that gave up. |
+| `test_a_wiring_has_an_order_unless_it_is_proved_that_it_cannot`, in place of an xfail | Rightly changed | The old test asked that the price alone prove it. The new one has the same input and accepts only a proof. That proof is the product's own programme, and nothing independent confirms it. |
+| The reader of `benchmarks/uneven_reads.py` (ea9c94fd, 11d0ecb3) | Rightly changed, and not comparable with earlier runs | It leaves a silent server as the client does, and a read's time still counts its failed tries. It asks for no signs of life, so it also leaves a server that works for over 3 s, which the client would not. |
+| `benchmarks/fine.py` (aef689eb) | Rightly changed, and not comparable with earlier runs | It no longer times the screen, which 98% of a search's fine scores are handed. A user's own fine score still makes it. |
+| `benchmarks/samples` (acbc83dd), on no author's list | Stricter | The new samples have fronts with confirmed failures, which cost bounds more. Only runs on the same samples can be compared. |
+| The removed xfails of `test_future`, `test_site`, `test_islands`, `test_long_catalogues`, `test_one_failure`, `test_together` and `test_worst_switch` | Stricter | Each keeps its input and bound, and several gained cases. |
+| `test_uneven_experts_add_nothing_to_the_bytes_of_a_whole_all_to_all` | Rightly changed | It had counted each GPU's message to itself. Its tolerance is the same. |
+| `test_exported_parts`, `test_report`, `test_what_if`, and the jobs' sizes in `test_together` | Rightly changed | Each expected the bug, and is as exact now. |
+| `test_fronts`, `test_picks_while_archiving`, `test_payable_fronts` | Equal | Each now makes the dear order that it needs, and does not wait for a search to find one. Their assertions are the same. |
+| `test_coverage`, `test_missed`, `test_floors`, `test_segments` | Equal | The first two count the same wishes in their new place. `test_floors` keeps its old cases, and a new test holds what `test_segments` no longer waits for. |
+| `test_cages`, `test_screening`, `test_paces`, `test_detours`, `test_balancing`, `test_alike`, the callers of `Repricer.price`, the simulation's small limits | Equal or stricter | They follow new interfaces. |
+
+**Timing.** Two tests of `tests/service/web/test_places.py` needed a regular wiring to have no fine score, though a search could have found it. They now use an uneven one. That file's beaten wirings are ample: four searches each left 29 or more off their pages. The capped search of `test_short_searches` saved the same three wirings in two runs, and any one of them passes it. The other new tests run on a virtual clock, or use no processes.
+
+**A failure that came and went.** The simulation's seed 4 broke `exact_fronts` at 2484bedf. [Its cause](bugs/archive-on-full-disks-drops-what-an-order-brought-back.md) was removed, but a rarer form of it was left, which is now mended too.

@@ -21,7 +21,7 @@ from random import Random
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.client import Client, Saved
-from fabricsearch.fabric.errors import SolverFault
+from fabricsearch.fabric.errors import SolverFault, Undecided
 from fabricsearch.kernels.loops import compile_loops
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.quotes.cases import case
@@ -47,8 +47,10 @@ def figures_by_ordering_all(source):
     for fine in (each for each in source.results("fine") if each.outcome == "scored"):
         try:
             order = evaluator.score(evaluator.rebuild(fine.design), "order")
-        except SolverFault:  # It has no verdict, so a front that holds it is reported.
-            continue
+        except SolverFault as fault:
+            if not isinstance(fault.__cause__, Undecided):
+                raise
+            continue  # It has no verdict, so a front that holds it is reported.
         if order.outcome == "scored":
             found[fine.key] = order.cost, fine.step_time_s, -fine.resilience, order.watts
     return found

@@ -349,7 +349,7 @@ class Contest:
         return np.asarray(leads | self._could_win(self._saved.at(hoped), bar))
 
     def _shares_by_peers(self) -> Values | float:
-        """What is left of each step, if it gains its peers' gap or sheds as much of its delay.
+        """Return each step's share that is left if it gains its peers' gap or sheds as much delay.
 
         A wiring's *peers* are the re-checked ones whose screens are no slower than its own. The
         screen errs in the time that a fabric loses, so slower wirings say little of faster ones.

@@ -147,7 +147,7 @@ def _named_gpus(ports: list[str], size: int) -> dict[str, int]:
 
 
 def _may_be_the_fabric_s(hosts: Plugs, named: dict[str, int], size: int) -> bool:
-    """Whether ports that name no GPU are cabled as those that do, and are as many for each GPU."""
+    """Say whether ports that name no GPU are cabled like the rest, and as many for each GPU."""
     kinds = {port: (family(to), gbps) for own in hosts.values() for port, (to, gbps) in own.items()}
     usual = {kinds[port] for port in named}
     alike = sum(kind in usual for port, kind in kinds.items() if port not in named)

@@ -41,7 +41,7 @@ class _Job(NamedTuple):
     in_full: bool = False
     """With the stress test, the final stage's failures, and an order that is not rough."""
     holder: str = "."
-    """What the commands that it advises call the campaign."""
+    """The commands that it advises call the campaign by this name."""
 
 
 Spread = Callable[[Callable[[_Job], str], Iterable[_Job]], Iterable[str]]

@@ -94,7 +94,7 @@ def status_view(status: Status) -> RenderableType:
 
 
 def statuses_view(statuses: Iterable[Status]) -> RenderableType:
-    """A line for each campaign, with why it waits or has failed."""
+    """Show a line for each campaign, with why it waits or has failed."""
     rows = [
         [s.id, s.name, s.team, progress_line(s) + f" ({s.message})" * bool(s.message)]
         for s in statuses

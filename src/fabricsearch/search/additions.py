@@ -1,4 +1,4 @@
-"""The moves that add a part whole, at a size that can help.
+"""These moves add a part whole, at a size that can help.
 
 Such a part often does harm until it is large enough, so steps from the smallest never get there.
 Its sizes follow from the ports, and from the runs of ranks that the jobs' groups take.
@@ -48,7 +48,7 @@ class Additions(Redesigns):
                 yield with_dimensions(wish, 0, len(wish.tiers[0].dimensions), side)
 
     def _sides_for(self, network: Genome, base: Base) -> Iterator[Dimension]:
-        """On the ports that the least switch has to spare, or in proportion to the other links."""
+        """Size them by the least switch's spare ports, or in proportion to the other links."""
         leaves, planes = base.leaves, self._planes(base.leaves)
         span = leaves.group // leaves.fold * leaves.stride
         sizes = {2, 3, *(ceil_div(each, span) for each in self._group_spans)}
@@ -109,7 +109,7 @@ class Additions(Redesigns):
                     yield from islice(self._thin_cores(plain), 2)
 
     def _round_networks(self, genome: Genome) -> Iterator[Genome]:
-        """One more port or two, on leaves with no links that end where jobs' groups do."""
+        """Add a port or two, on leaves that have no links and that end where jobs' groups do."""
         old, space = genome.tiers[0], self._space
         if attached_count(genome) > 1 or not isinstance(old, Attached) or not space.may_cross:
             return
@@ -132,7 +132,7 @@ class Additions(Redesigns):
 
 
 def group_spans(campaign: Campaign) -> list[int]:
-    """The runs of ranks that hold an expert group, a sequence, or a stage or pipeline of a job."""
+    """List the runs of ranks that hold an expert group, a sequence, a stage or a pipeline."""
     spans = set()
     for job in jobs_of(campaign):
         for layout in job.layouts if isinstance(job, Workload) else ():

@@ -77,7 +77,7 @@ class Archive:
         return Find(parent, gap, self.is_fast(parent)) if is_admitted else None
 
     def is_fast(self, parent: Parent) -> bool:
-        """Whether it is near the fastest so far."""
+        """Return whether it is near the fastest so far."""
         return parent.scores[1] <= (1 + NEAR_FASTEST) * self._fastest_s
 
     def tournament(self) -> Parent:

@@ -96,7 +96,7 @@ class Explorer:
         """Whether a result has come since the last review."""
         self._stopgap: Stopgap | None = None
         self._is_repriced = self._is_front_repriced = True
-        """Whether all screens have their orders' costs, and whether at least the front has."""
+        """These say whether all screens have their orders' costs, and whether the front has."""
         self._ordered_front: Points | None = None
         """The last whose members' orders it has asked for."""
         self._ordered: set[str] = set()

@@ -142,7 +142,7 @@ class Ledger:
         return next((r for r in map(self.result, places) if r.outcome == "scored"), None)
 
     def packed_screen(self, key: str) -> bytes:
-        """What the fine score of a wiring that has a screen can take from it."""
+        """Return what the fine score of a wiring that has a screen can take from it."""
         return self._entry(self.screens[key])[1]
 
     def lacks_order(self, key: str) -> bool:
@@ -153,7 +153,7 @@ class Ledger:
         return bool(_FIELDS.unpack_from(self._rows, place * _FIELDS.size)[-1])
 
     def rise(self, key: str) -> float:
-        """What the wiring's order adds to its saved price. It is infinite if the order failed."""
+        """Return what the wiring's order adds to its saved price, or infinity if it failed."""
         if (place := self.screens.get(key, self.bounds.get(key))) is None:
             return 0
         price, cost = _FIELDS.unpack_from(self._rows, place * _FIELDS.size)[0], self.orders[key]

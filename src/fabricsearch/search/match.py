@@ -12,7 +12,7 @@ from fabricsearch.simulate.result import SLACK
 _CELLS_A_POINT, _CELLS_A_TARGET, _CELLS_A_LEVEL = 5, 1, 4000
 """Each takes a level of a `Staircase` as long as filling so many of its cells does."""
 _MOST_CELLS = 1_000_000
-"""Those of one level."""
+"""No level has more."""
 
 
 class Tolerance(NamedTuple):
@@ -74,7 +74,7 @@ def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
 
 
 class Staircase:
-    """Some points in a range tree, whose shape suits so many `targets` in all.
+    """It holds some points in a range tree, whose shape suits so many `targets` in all.
 
     The tree divides the points by their first objective, and each node lists its own by the second.
     So a target takes two binary searches, and then two look-ups at each level.
@@ -126,7 +126,7 @@ def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
 
 
 class _Level(NamedTuple):
-    """One level of a `Staircase`. Each child of each node has a row of `width` cells.
+    """On one level of a `Staircase`, each child of each node has a row of `width` cells.
 
     Cell j is about the node's j points that are lowest in the second objective.
     """
@@ -134,9 +134,9 @@ class _Level(NamedTuple):
     child_size: int
     width: int
     least: NDArray[np.float64]
-    """The least third objective of those that are in earlier children."""
+    """This is the least third objective of those that are in earlier children."""
     counts: NDArray[np.int32]
-    """How many of them are in this child."""
+    """So many of them are in this child."""
 
     @classmethod
     def of(

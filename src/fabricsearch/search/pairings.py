@@ -47,7 +47,7 @@ class Pairings(Redesigns):
         ]
 
     def propose(self, is_new: Callable[[Genome], bool]) -> Candidate | None:
-        """None if this attempt fails."""
+        """Return a child of two swept members, or None if this attempt fails."""
         dice, cover = self._dice, self._cover
         if not cover:
             return None
@@ -78,7 +78,7 @@ class Pairings(Redesigns):
         return side_by_side(*(each.tiers for each in kept), new.tiers)
 
     def _up_share(self, network: Genome) -> float:
-        """A leaf's bandwidth to other switches, over that to its GPUs."""
+        """Return a leaf's bandwidth to other switches, over that to its GPUs."""
         base = self._base(network, 0)
         return base.links * base.gbps / (base.leaves.group * base.leaves.gbps) if base else 0
 

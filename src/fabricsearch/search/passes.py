@@ -22,7 +22,7 @@ class Passes:
         self._most_out, self._has_ended = math.inf, False
 
     def is_due(self, screens_to_come: int, budget: int, orders_out: int) -> bool:
-        """Whether to make one now."""
+        """Return whether to make a pass now."""
         if budget != self._budget:
             self._due_share, self._budget = _FIRST, budget
         self._has_ended = not screens_to_come

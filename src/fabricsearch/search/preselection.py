@@ -115,7 +115,7 @@ class Preselection:
 
     @property
     def is_short(self) -> bool:
-        """Whether it has none chosen, and too few to choose from."""
+        """It is short if it has none chosen, and too few to choose from."""
         return not self._chosen and len(self._candidates) < 2 * self._round
 
     def take(self) -> Candidate | None:

@@ -45,7 +45,7 @@ class Sweep:
         """What is added to each lead. It is minus infinity for one that no longer waits."""
         self._swept = np.empty((3, 0), np.float32)
         self.cover: list[Parent] = []
-        """Those that have been swept, in turn, less some that the front has left behind."""
+        """It lists the swept members in turn, less some that the front has left behind."""
         self._dice = dice
         self._turns: Counter[object] = Counter()
         """By niche."""

@@ -114,7 +114,7 @@ class Tuning(NamedTuple):
     sweep_supply: int = 20
     """Tries at a candidate for each of its proposals."""
     pairing_share: float = 0.45
-    """Of those tries, the ones that recombine swept members."""
+    """This share of those tries recombines swept members."""
     sweep_reach: float = 0.5
     """A find that is so far behind the front is not swept."""
     sweep_novelty: float = 0.7

@@ -518,7 +518,7 @@ class Source(ABC):
         return next((result for result in self.results(stage) if result.key == key), None)
 
     def _find(self, start: str) -> Result:
-        """The most precise result of the one wiring whose key begins with `start`.
+        """Return the most precise result of the one wiring whose key begins with `start`.
 
         Only a whole key spares the reading of every result, in which another may begin alike.
         """

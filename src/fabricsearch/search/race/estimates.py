@@ -116,7 +116,7 @@ class Estimates:
         return latest[places]
 
     def points_as_priced(self) -> Points:
-        """The same as `points`, but that no re-checked wiring has the cost of its order."""
+        """Return the `points`, with each re-checked wiring at its price and not its order."""
         points = self.points.copy()
         for places in self._bounds, self._screens:
             keys = [key for key in self._floors if key in places]

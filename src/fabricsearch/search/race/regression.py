@@ -140,7 +140,7 @@ class _Band:
         self._their_neighbours = self._neighbours(likeness)
 
     def left_out(self) -> Guess:
-        """Each known wiring's share, as the others foretell it."""
+        """Return each known wiring's share, as the others foretell it."""
         mean, variance = self._left_out
         return Guess(mean, self._error(self._their_neighbours, variance))
 
@@ -166,7 +166,7 @@ class _Band:
         return np.asarray(np.exp(np.negative(squares, out=squares), out=squares))
 
     def _neighbours(self, likeness: Values) -> Values:
-        """The weighted sum of their misses, and that of the weights. It uses up the `likeness`."""
+        """Sum their weighted misses, and the weights. This uses up the `likeness`."""
         near = np.square(np.square(likeness, out=likeness), out=likeness)
         terms = np.column_stack([self._misses, np.ones(len(self._misses))])
         return np.asarray(near @ terms.astype(near.dtype))

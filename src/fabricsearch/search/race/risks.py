@@ -51,7 +51,7 @@ class Hopes:
         self._swept_at = -1
         """How many were re-checked when it last looked at every wiring."""
         self._repricings = 0
-        """How often orders had changed prices by then. Each can give other wirings hope again."""
+        """Orders had changed prices so often by then. Each can give other wirings hope again."""
 
     def of(self, estimates: Estimates, is_open: Mask, bar: Bar) -> tuple[Places, Estimate, Values]:
         """The open wirings that may carry some risk, with new estimates and their tightness."""

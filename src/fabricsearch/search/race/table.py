@@ -57,9 +57,9 @@ class Tables:
         self._orders: dict[str, tuple[float, float, float] | None] = {}
         """The cost, the power and what is ordered, or None if the order has failed."""
         self.floors: dict[str, float] = {}
-        """The prices of the re-checked wirings whose orders may cost more."""
+        """These are the prices of the re-checked wirings whose orders may cost more."""
         self.repricings = 0
-        """How often an order has changed a row. Most cost what their wirings' prices said."""
+        """So many orders have changed a row. Most cost what their wirings' prices said."""
 
     def __len__(self) -> int:
         return len(self.keys) + len(self.places["fine"]) + len(self._orders)

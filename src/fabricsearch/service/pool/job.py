@@ -51,7 +51,7 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     overruns: int = 0
     """How many earlier tries have used up their time. Each adds the usual limit to this one's."""
     screened: bytes = b""
-    """As in the search's `Task`."""
+    """A fine score may have its wiring's `packed_screen`, which spares it that work."""
 
 
 class Pool(Protocol):

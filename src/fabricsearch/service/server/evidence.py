@@ -1,4 +1,4 @@
-"""What a server keeps of an ended campaign's log, to weigh users' questions by."""
+"""A server keeps the evidence of an ended campaign's log, to weigh users' questions by."""
 
 import asyncio
 from collections import OrderedDict, deque
@@ -28,13 +28,13 @@ _RESULT = msgspec.json.Decoder(Result)
 
 @dataclass
 class Gathered:
-    """A log's evidence. What its search's segments cover stays packed until a child needs it."""
+    """It holds a log's evidence. What the segments cover stays packed until a child needs it."""
 
     later: Evidence
     segments: list[bytes] = field(default_factory=list)
-    """The planner's part of each."""
+    """It has the planner's part of each."""
     in_segments: int = 0
-    """How many results those cover."""
+    """Those cover so many results."""
 
     def whole(self) -> Evidence:
         """Unpack it, which takes a fortieth of the time that reading those results would."""
@@ -46,7 +46,7 @@ class Gathered:
 
 
 class Gatherer:
-    """Keeps the evidence of the campaigns that were asked about last."""
+    """It keeps the evidence of the campaigns that were asked about last."""
 
     def __init__(self, campaigns: Campaigns, store: Store, compute: Compute) -> None:
         self._campaigns, self._store, self._compute = campaigns, store, compute

@@ -58,10 +58,10 @@ Hedge = Callable[[], tuple[str, Question] | None]
 
 
 class Answer(aiohttp.ClientResponse):
-    """Another server's response."""
+    """It is another server's response, whose body is given up if that server falls silent."""
 
     is_alive: Callable[[], bool]
-    """Whether that server is."""
+    """It says whether that server is alive."""
 
     async def chunks(self) -> AsyncIterator[bytes]:
         """Yield the body as it arrives. A machine that loses power closes no connection."""

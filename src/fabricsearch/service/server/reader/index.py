@@ -121,7 +121,7 @@ class Index:
 
 
 class StoredIndexes:
-    """Uses the indexes that `Index.write` has stored. It keeps the shards that it read last.
+    """It uses the indexes that `Index.write` has stored, and keeps the shards that it read last.
 
     A shard of a million results is 250 kB, and a question looks thousands of results up.
     """

@@ -37,7 +37,7 @@ _Places = NDArray[np.intp]
 
 @dataclass
 class _Lines:
-    """Results as JSON, most of them compressed. Whoever goes through them unpacks them."""
+    """It holds results as JSON, mostly compressed. Whoever goes through them unpacks them."""
 
     blocks: list[bytes] = field(default_factory=list)
     loose: list[bytes] = field(default_factory=list)
@@ -71,16 +71,16 @@ class _Lines:
 
 
 class _PaidFront:
-    """The front of a growing list of rows, under a growing set of orders."""
+    """It keeps up the front of a growing list of rows, under a growing set of orders."""
 
     def __init__(self) -> None:
         self.lines: dict[int, bytes] = {}
-        """The members' by place, in the order of their costs and then of their steps."""
+        """It has the members' lines by place, in the order of their costs and then their steps."""
         self._members: _Places = np.zeros(0, np.intp)
         self._points: Points = np.zeros((0, 3))
-        """Of every row. One whose order has failed costs NaN."""
+        """Every row has one. A row whose order has failed costs NaN."""
         self._ordered: list[str] = []
-        """The keys of the orders, as they were saved."""
+        """It lists the orders' keys as they were saved."""
 
     def can_advance_to(self, rows: Rows, orders: Orders) -> bool:
         first_orders = list(islice(orders.by_key, len(self._ordered)))
@@ -195,7 +195,7 @@ class _Member(NamedTuple):
     position: int
     line: bytes
     first_byte: int
-    """Of its key."""
+    """Its key begins with this."""
     is_ordered: bool
 
 
@@ -204,10 +204,10 @@ class Shown:
 
     def __init__(self) -> None:
         self._members: dict[bytes, _Member] = {}
-        """By their saved lines."""
+        """They are found by their saved lines."""
         self._runs = Runs()
         self._last: tuple[list[bytes], Orders, list[_Member]] = [], Orders(), []
-        """The last arguments, neither of which ever changes, and what they came to."""
+        """It holds the last arguments, neither of which ever changes, and what they came to."""
         self._parts: list[bytes] | None = None
 
     def lines(self, saved: list[bytes], orders: Orders) -> list[bytes]:

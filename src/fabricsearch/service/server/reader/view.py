@@ -369,7 +369,7 @@ class Views:
         return self._shared.get(campaign) or self.plain(campaign, header)
 
     def plain(self, campaign: str, header: Header) -> View:
-        """The one that readers have while no breeder shares its own. It has no index."""
+        """Return the view that readers have while no breeder shares its own. It has no index."""
         return _kept(self._plain, _PLAIN_VIEWS, campaign, partial(self.new, campaign, header))
 
     def indexed(self, campaign: str, header: Header) -> View:

@@ -1,4 +1,4 @@
-"""The wirings that a link or a button names, though the page does not plot them."""
+"""Look up the wirings that a link or a button names, though the page does not plot them."""
 
 import contextlib
 from typing import Annotated
