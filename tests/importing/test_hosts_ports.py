@@ -99,7 +99,7 @@ def test_nothing_is_proposed_where_the_ports_do_not_decide(ports):
 def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first, under_a_leaf):
     """The leaves split hosts, so the cables say little of their order."""
 
-    def wiring(name):
+    def wiring(name, mapping=""):
         places = (divmod(gpu, under_a_leaf) for gpu in range(48))
         rows = [
             [name.format(first + gpu // 4), PORTS[gpu % 4], f"lf{low}", f"swp{port + 1}"]
@@ -107,9 +107,10 @@ def test_hosts_with_hexadecimal_names_are_ranked_by_those_numbers(name, first, u
         ]
         leaves = range(47 // under_a_leaf + 1)
         rows += ([f"lf{n}", f"swp2{s}", f"sp{s}", f"swp{n + 1}"] for n in leaves for s in (0, 1))
-        return built(design_of(data := sheet(rows), confirmed(data)))
+        return built(design_of(data := sheet(rows), confirmed(data, mapping)))
 
     assert wiring(name) == wiring("n{}")
+    assert wiring(name, f"hosts: [{re.sub('{.*}', '*', name)}]") == wiring("n{}")
 
 
 def test_no_second_plane_is_left_out_for_naming_no_gpu():

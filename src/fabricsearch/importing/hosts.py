@@ -8,7 +8,7 @@ from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import pattern_of
-from fabricsearch.importing.names import family, groups, natural, shape
+from fabricsearch.importing.names import family, groups, in_order, shape
 from fabricsearch.importing.nics import (
     Nics,
     ask_about_renumbered,
@@ -212,12 +212,12 @@ def _size(names: list[str], plugs: Plugs, reading: Reading) -> int:
 
 
 def _mapped_hosts(entries: tuple[str, ...], plugs: Plugs, is_strict: bool = True) -> list[str]:
-    names, ordered = [], sorted(plugs, key=natural)
+    names = []
     for entry in map(plain_name, entries):
         if entry == NOTHING or entry in plugs:
             names.append(entry)
-        elif "*" in entry and (found := [*filter(pattern_of([entry]).match, ordered)]):
-            names += found
+        elif "*" in entry and (found := [*filter(pattern_of([entry]).match, plugs)]):
+            names += in_order(found)
         elif is_strict:
             raise refusal(f"no device is called {shown(entry)}, as a host is in the mapping")
         if len(names) > 2 * len(plugs) + len(entries):

@@ -163,7 +163,7 @@ def _parts_evenly(hosts: list[str], place: int, size: int) -> bool:
 def briefly(names: list[str]) -> list[str]:
     """Entries for a mapping's `hosts` that give these names in this order."""
     real = [name for name in names if name != NOTHING]
-    if names == sorted(real, key=natural) and varying(real) is not None:
+    if names == in_order(real) and varying(real) is not None:
         return [shape(names[0])]
     best = names
     for place in varying(real) or []:
@@ -175,7 +175,7 @@ def briefly(names: list[str]) -> list[str]:
         sizes, entries = Counter(map(pattern, real)), []
         for entry, each in groupby(names, pattern):
             run = list(each)
-            is_whole = len(run) == sizes[entry] and run == sorted(run, key=natural)
+            is_whole = len(run) == sizes[entry] and run == in_order(run)
             entries += [entry] if is_whole else run
         best = min(best, entries, key=len)
     return best
