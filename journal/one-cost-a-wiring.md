@@ -69,7 +69,7 @@ Summaries keep every order, so an archived campaign with modules leaves about 4 
 
 `python -m validation.quotes.fronts` searches random quotes that mix every feature, orders every re-checked wiring afresh, and compares that front with the one returned. It reads the service, the service after archiving, and the archive's file, and audits the campaign.
 The aim was 300 quotes. At about a minute each there was time for 23, with seeds 810000 to 810022 and 30 evaluations, and all were exact. Seven ran on a cluster of one node and the rest on the embedded service. Three were also searched by `run`.
-Another 136 were run later, from seed 810023, on the code from before [orders were made fewer](fewer-and-cheaper-orders.md), and were exact too. The machine had no cores for the rest.
+Later, 150 more were run before [orders were made fewer](fewer-and-cheaper-orders.md), and 28 after that. All were exact, which makes 201 of the 300. The machine had no cores for the rest. Two of the 150 [now end with an order that has no verdict](bugs/a-search-that-gave-up-barred-a-wiring.md).
 In 3 of the first 16 for which it was noted, the front by prices had other members.
 
 ## Wrong guesses
