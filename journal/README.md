@@ -33,6 +33,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [An order of over 640 KiB is saved without its layout](bugs/a-large-order-loses-its-layout.md)
 - [A capped copy weighs only the wirings that its campaign has found](bugs/capped-copy-does-not-search.md)
 - [The screen is too fast for wide all-to-alls with hosts out of use](bugs/drained-all-to-alls-screen-too-fast.md)
+- [A fault run can wait for a partition that has no work](bugs/fault-run-waits-for-a-partition-with-no-work.md)
 - [A future's short search can miss a wiring that is good only there](bugs/future-s-search-is-short.md)
 - [Luck in fine scores pushes good wirings off the front](bugs/luck-pushes-wirings-off-the-front.md)
 - [The estimate of memory is too high for software that is leaner than stock Megatron-Core](bugs/memory-is-overstated-for-leaner-software.md)
