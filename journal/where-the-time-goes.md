@@ -462,3 +462,8 @@ The ten fronts were judged against the best wirings known and 300 further re-che
 | 08-capped | 503 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.5 | 100.0 / 100.0 / 0.5 | 99.7 / 100.0 / 0.2 | 0 of 0 | met | settled 0.0 to 0.5 |
 | 09-everything-on-offer | 503 | 95.1 / 100.0 / 0.8 | 93.8 / 98.5 / 1.7 | 95.7 / 98.9 / 1.7 | 98.8 / 100.0 / 0.0 | 10 of 14 | MISSED | moving 0.0 to 6.1 |
 | 10-small-switches | 503 | 95.5 / 99.7 / 2.8 | 93.7 / 96.4 / 14.3 | 95.1 / 98.5 / 11.6 | 97.3 / 100.0 / 0.0 | 11 of 17 | MISSED | moving 0.0 to 22.0 |
+
+## 9. The question for 1,000 cores, at the end of this work on speed
+
+Orders, endings, the search's moves and the handling of an election have all changed since part 8. **What does the job take now, calm and when the leader loses power, and do its fronts meet the aims under three new seeds? How does the wide campaign's work compare with 0.8.0's on the same machines?**
+That takes three runs of the ten, `wide-stages` alone under each release, and one run of three further campaigns. A third of the machines then judge the fronts.
