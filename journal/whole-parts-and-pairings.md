@@ -11,7 +11,7 @@ All figures are by screens, without re-checks, under one frozen model. One propo
 A reference pools every run on this page, 0.7.0's search and a blind local search (`benchmarks/search/blind.py`), or for team 10 the wirings in `benchmarks/fronts` and a search of 1,000 cores.
 References grew as runs were added, so compare figures only within a table. Cells are the percentages matched in all and near the fastest, and the worst overpay there.
 
-From the pooled fronts, 26,000 blind tries on `wide-groups` and 20,000 on `hashed-planes` were added to the references.
+The blind search started from the pooled fronts, and made 30,000 tries on each of `wide-groups` and `hashed-planes`.
 
 ## Which candidates find most
 
@@ -72,6 +72,31 @@ The parts of 2 were not tried apart, and its cores were shaped by team 10's miss
 
 So training brings finds forward and does not change the end, and the slower twins removed the bad seeds. The second row was judged against a slightly smaller reference, which flatters it by half a point.
 
+## Whole searches, and campaigns that nothing was tuned on
+
+| 100,000 evaluations | Search | Matched | Near | Overpay | Core-seconds of screens | Of proposing |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide-groups` | Before, one seed | 90.8 | 93.3 | 3.5 | 1,687 | 154 |
+| | The first form of 1, one seed | 95.6 | 97.6 | 2.6 | 1,621 | 217 |
+| | With 1 to 4, two new seeds | 96.4, 94.2 | 97.1, 99.4 | 7.6, 1.9 | 1,240, 1,274 | 334, 331 |
+| `hashed-planes` | The first form of 1, one seed | 98.3 | 100 | 0.6 | 708 | 212 |
+| | With 1 to 4, two new seeds | 96.7, 98.8 | 98.0, 99.9 | 2.4, 1.1 | 594, 581 | 327, 331 |
+
+**Both still miss the aim of 99%, and at this budget 2 to 4 gain nothing on them that these seeds can show.** The blind searches started from the first form's fronts, which flatters its rows. Third seeds were stopped unfinished.
+Each new seed still adds to the references: the first row of `hashed-planes` matched 99.8% until two more seeds joined its pool.
+
+`odd-groups` and `many-cards` were written beforehand, and first run when all was finished. Old and new took turns on 32 cores, and the reference pools only these runs.
+
+| 35,000 evaluations | Search | Matched | Near | Overpay | Core-seconds of screens | Of proposing | The front's niches that were swept |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `odd-groups` | Before | 95.0, 94.9, 97.2 | 91.3 to 97.7 | 3.2 to 4.9 | 842 to 932 | 61 to 66 | 42 to 45% |
+| | After | 98.7, 98.6 | 99.3, 100 | 0.2, 2.7 | 866, 914 | 143, 146 | 66 to 70% |
+| `many-cards` | Before | 85.0, 83.6, 87.7 | 75.8 to 88.6 | 9.1 to 12.6 | 1,026 to 1,206 | 71 to 77 | 38 to 41% |
+| | After | 95.7, 96.5 | 96.8, 99.6 | 2.2, 2.3 | 1,100, 1,119 | 139, 145 | 41 to 43% |
+
+Runs had 250 s on an overfull machine. The new search's first seed of each was cut off, as were all its runs of team 01, and all runs of team 09, old and new. The old search finished team 01.
+So **proposing takes about twice as long on 2,048 to 4,096 GPUs.** On 16,384 it is dearer too, by an amount that these runs do not give, and the finished search's fronts of teams 01, 09 and 10 were not judged here.
+
 ## Proposals that are never saved
 
 They took 14% of the evaluators' time in a whole search of team 10: 811 core-seconds were deferred, 289 duplicates and 273 pruned. The service claims a duplicate's key before its screen, and so pays less for those.
@@ -80,5 +105,7 @@ The last front dominated or nearly tied 68% of the deferred ones, so most were b
 
 ## Left to try
 
+- If proposing holds a job up, the training is the first thing to cut back, since it does not change the last front.
+- Twin networks whose leaves differ a little, such as 89 and 96 GPUs, each under its own linked pods. Full-size runs of team 01 missed them before the pairings.
 - Breeding on the race's estimates, for the misses that only fine scores show. It was not tried.
 - Sweeping a member with a sample of its moves. A wiring of two networks now has 1,500 neighbours, and after 50,000 the sweep has reached 65% of the front's niches. The local search still starts from the others.
