@@ -118,6 +118,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A key could name its screen though it had fine or final scores](bugs/key-names-a-less-precise-result.md)
 - [A step's last bit makes a dearer equal the fastest](bugs/last-bit-makes-the-fastest.md)
 - [A leftover `max-order-N.zip` answered for another campaign](bugs/leftover-copy-answers.md)
+- [A lookup missed a saved result as a breeder left](bugs/lookup-misses-as-a-breeder-leaves.md)
 - [Two full switches passed one lack of a cage to and fro](bugs/mending-passed-a-lack-to-and-fro.md)
 - [A mix of n unlike tenants showed one n-th of the year's stops](bugs/mix-hides-stops.md)
 - [The NetBox export gave Ethernet interfaces to switches that were scored as InfiniBand](bugs/netbox-calls-infiniband-ethernet.md)
@@ -187,6 +188,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Why the database refused a server was public, and missing from its log](bugs/an-outage-s-reason-was-public-and-not-logged.md)
 - [After `archive`, commands could not find a finalist that the service keeps](bugs/archived-finalist-is-not-found.md)
 - [A waiting `whatif` resumed a cancelled future](bugs/cancelled-future-is-resumed.md)
+- [A node did not come back if it lost power soon after its folder was copied](bugs/copied-folder-is-lost-with-the-power.md)
 - [A damaged note of a what-if failed every later one](bugs/damaged-what-if-blocks-the-next.md)
 - [Each order makes the breeder and the planner read the whole log again](bugs/each-order-reread-the-log.md)
 - [A poor finalist that is scored first calls for thousands of re-checks](bugs/early-finalist-orders-re-checks.md)

@@ -24,4 +24,4 @@ A wrong guess: that a sum of a tenant's own loads, such as its all-to-all beside
 
 Tests: `test_two_equal_tenants_each_have_their_own_step` and the next, in `tests/simulate/test_together.py`.
 
-Cost: equal tenants now cost what unlike ones do. For those sixteen a screen takes 0.09 s where it took 0.02, and a fine score 3.4 to 4.1 s where it took 0.2 to 0.5. A final one takes about 20 s. A workload's own `copies` are unchanged, and none of the benchmark's ten campaigns has a mix.
+Cost: equal tenants now cost what unlike ones do. For those sixteen a screen takes 0.09 s where it took 0.02, and a fine score 3.4 to 4.1 s where it took 0.2 to 0.5. A final one takes about 20 s. A tester measured 83 s for eight small ones on 256 GPUs, on a crowded machine, where 0.8.0 took 4 and the counted work says 7. A workload's own `copies` are unchanged, and none of the benchmark's ten campaigns has a mix.

@@ -13,6 +13,7 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node.host.bundle import DATA, SEED, ClusterPlan, NodeBundle
 from fabricsearch.service.node.policy.address import Address, server_offsets
 from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.service.system.files import sync
 from fabricsearch.store.tls import Tls
 
 _LAST_FORMAT_TO_GROW = 4
@@ -68,6 +69,15 @@ class Site:
     @property
     def servers(self) -> int:
         return self.plan.servers
+
+    def sync_folder(self) -> None:
+        """Put the folder on disk. Whatever copied it here may have left it only in memory.
+
+        A failure stops no node: its seed may just have been deleted, or its parent be unreadable.
+        """
+        for path in *filter(Path.is_file, self.folder.iterdir()), self.folder, self.folder.parent:
+            with contextlib.suppress(OSError):
+                sync(path)
 
     def planned(self) -> list[str]:
         """The nodes in its own folder, and in the operator's if it runs from there."""

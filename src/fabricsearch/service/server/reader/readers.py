@@ -363,9 +363,8 @@ class Readers:
                 return found
             await view.refresh()  # It may have been archived or deleted meanwhile.
         if not view.control.repacked:
-            indexed = self._views.indexed(campaign, view.header)
-            await indexed.refresh()
-            if indexed.index and (found := await indexed.index.find_known(wanted)):
+            index = await self._views.fresh_index(campaign, view.header)
+            if found := await index.find_known(wanted):
                 return found
             await view.refresh()  # Here too, its batch may have gone since the index saw it.
         if view.control.archived:

@@ -372,10 +372,18 @@ class Views:
         """Return the view that readers have while no breeder shares its own. It has no index."""
         return _kept(self._plain, _PLAIN_VIEWS, campaign, partial(self.new, campaign, header))
 
-    def indexed(self, campaign: str, header: Header) -> View:
+    async def fresh_index(self, campaign: str, header: Header) -> Index:
+        """Return an index of all that was saved before the call.
+
+        A breeder's view loses its index when it is withdrawn, which may be during the refresh.
+        """
         new = partial(self.new, campaign, header, is_indexed=True)
-        shared = self._shared_with_index(campaign)
-        return shared or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
+        while True:
+            shared = self._shared_with_index(campaign)
+            view = shared or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
+            await view.refresh()
+            if view.index:
+                return view.index
 
     def share(self, view: View) -> None:
         """Offer a view to all readers. It must have caught up."""

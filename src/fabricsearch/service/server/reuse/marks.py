@@ -40,10 +40,7 @@ async def _mark_named(store: Store, view: View, views: Views, guards: Sequence[G
         keys -= {key for key, result in held.items() if result.is_own}
         keys -= set(await noted_keys(store, campaign, stage))
         for key in sorted(keys):
-            if not index:
-                await (indexed := views.indexed(campaign, view.header)).refresh()
-                index = indexed.index
-            assert index
+            index = index or await views.fresh_index(campaign, view.header)
             line = await index.find_known(Wanted.key(stage, key))
             if saved := _RESULT.decode(line) if line else held.get(key):
                 await mark_as_own(store, campaign, guards, saved)
