@@ -44,3 +44,14 @@ None was reproduced. By reading, none loses a result or gives a wrong answer.
 | A dead server's backlog stays in the metric for 300 s. | A pool is too large for so long, and never too small. |
 | `POST question` breaks its stream with no reason if a child process dies. | Clients repeat a broken stream, and the repeat carries on. A `problem` would end the question. |
 | A capped question names a limit of 300,000.5 for `--max-order 300000`. | That is the limit which was applied, since a figure admits all that is shown as it. |
+
+## After the work on speed
+
+One more model tried those changes for half an hour. It found that [a `*` ranked hexadecimal hosts wrongly](bugs/hexadecimal-hosts-are-ranked-wrongly.md), and that [equal tenants' finals are slow](bugs/equal-tenants-take-the-slowest-s-step.md).
+On the real programs, 5,018 reads of fronts were exact under 22 kills and pauses, 54 submissions were neither lost nor doubled, and about 380 fine scores matched fresh ones to the bit. In one process, about 1,600 exact prices equalled their orders, and about 11,000 bounds were sound.
+
+It did not try orders with no verdict, quotes with modules, PostgreSQL, full stores or scores in pieces, and could not see whether a view skipped ahead. No tester has tried the fixes of [lookups](bugs/lookup-misses-as-a-breeder-leaves.md) and [copied folders](bugs/copied-folder-is-lost-with-the-power.md). These are its leads:
+
+- Hexadecimal names of hosts that are not padded to one length still sort as decimal ones.
+- Some tenants' `slowdown` is under 0.8.
+- A large plain order now stops within 1.5% of its price, where it went on to 0.5%.

@@ -467,3 +467,88 @@ The ten fronts were judged against the best wirings known and 300 further re-che
 
 Orders, endings, the search's moves and the handling of an election have all changed since part 8. **What does the job take now, calm and when the leader loses power, and do its fronts meet the aims under three new seeds? How does the wide campaign's work compare with 0.8.0's on the same machines?**
 That takes three runs of the ten, `wide-stages` alone under each release, and one run of three further campaigns. A third of the machines then judge the fronts.
+
+The runs were of a wheel of `694a1064`. The fixed loop took 0.177 s at the median, against 0.165 for 0.8.0's runs. We made two runs of the ten and not three, to save machines once the first had shown the result.
+In the second the leader lost power at 11 s, and [did not come back](bugs/copied-folder-is-lost-with-the-power.md). All 20 audits were exact, with no disagreement.
+
+| Seed | 504 | 505, the leader | 0.8.0 | The limit |
+| --- | --- | --- | --- | --- |
+| The slowest of the ten, s | **95.4** | **100.3** | 82, and 106 with the fault | 73 and 76 for this work, and about 10 for what is needed |
+| Core-seconds | 73,400 | 76,100 | 64,200 | 8,900 |
+| Screens and bounds, with building | 36,900 | 39,100 | 39,700 with the next two | 5,600 with the next two |
+| Proposals that were never saved | 3,200 | 3,500 | | |
+| Proposing | 4,900 | 5,200 | | |
+| Fine scores, and their number | 19,100, 31,100 | 19,700, 30,800 | 21,700, 38,500 | 2,000 |
+| Finals | 4,300 | 3,700 | 2,900 with the orders | 1,300 |
+| Orders, and their number | 5,100, 21,000 | 4,800, 20,200 | | |
+| Workers' last screen: half, 90%, all, s | 74, 81, 88 | 81, 87, 93 | 67, 68, 72 | |
+| Their last fine score | 80, 82, 88 | 90, 92, 97 | 71, 72, 73 | |
+| Their last final score, piece or order | 89, 93, 95 | 93, 96, 100 | 77, 79, 82 | |
+| Campaigns' last new wiring: half, nine, all | 43, 74, 75 | 46, 78, 85 | 34, 61, 67 | |
+| Campaigns done: half, nine | 65, 89 | 67, 97 | 49, 81 | |
+| A campaign's longest pause in saving, s | 4.1 | 5.4 | 13 with the fault | |
+| A read: typical, slowest 1%, slowest, ms | 93, 605, 2,660 | 129, 3,643, 8,765 | 80, 445 | A round trip is 2. |
+
+| Workers' cores, of 1,000, in seed 504 | Up to the 90% (93 s) | 10 to 20 s | 50 to 60 s | 80 to 90 s |
+| --- | --- | --- | --- | --- |
+| Building, keying and pricing | 80 | 143 | 46 | 1 |
+| Screens and bounds | 356 | 625 | 294 | 6 |
+| Fine and final scores | 251 | 10 | 505 | 152 |
+| Orders | 53 | 2 | 45 | 1 |
+| Proposing | 54 | 138 | 20 | 0 |
+| Sending | 36 | 44 | 42 | 13 |
+| Disk | 0 | 0 | 0 | 0 |
+| Taken by the hosts | 16 | 19 | 16 | 8 |
+| Waiting for a breeder to have tasks | **135** | 0 | 3 | **853** |
+| Waiting for claims, an answer, a turn or the start | 22 | 19 | 29 | 0 |
+
+**Why the last ones were last.** The cores were full until about 78 s, and the last machines were up to 30% slower than the median.
+
+- **More work.** Teams 09 and 10 took 14,200 and 20,100 core-seconds, or 47% of the job. Their searches end at 75 s, since equal shares give them a tenth of the cores each until the others have ended.
+- **Waiting for their own rounds.** Team 10's re-checks and 41 finals took another 21 s, the last 15 of them on a sixth of the cores or fewer.
+
+Run together afterwards, `wide-stages` took 80 s and 37,500 core-seconds, `examples/16k.yaml` 41 s, `wide-groups` 40 and `hashed-planes` 24. Their audits had not ended when the machines were given back.
+**0.8.0's work on `wide-stages` was not measured.** Its cluster could not form at first, since the loss of power had emptied its copied folder too. At the second try we took the first one's empty file for its result, and gave the machines back too soon.
+
+**What the work on speed gained.** It took the job from 108,500 core-seconds and over 150 s to 73,400 and 95 s. That wins back four fifths of what the fixes had cost, and nothing beyond: the job is 14% dearer than 0.8.0's, on machines whose fixed loop was 7% slower.
+Between parts 8 and 9 nothing was gained in all. Orders fell by 1,100 core-seconds, where timing them on one machine had promised 3,000, and the better search spent that on proposing. The pages on [re-checks](race-peers.md), [fine scores](cheaper-fine-scores.md), [bounds](bounds-and-outages.md), [orders](fewer-and-cheaper-orders.md) and [the search](whole-parts-and-pairings.md) have each change's gain alone.
+
+**What stands in the way.**
+
+- **Searching is 45,000 core-seconds, which is the whole budget.** A light team's wiring takes 18 to 29 ms and team 10's 105, with flat profiles. A third less needs looser bounds or a cheaper model of scattered jobs.
+- **Fine scores are 19,000.** Fewer runs would save a third, but raise their noise by up to two fifths, and noise is already why teams 03 and 06 miss the aims.
+- **Orders are 5,000,** the price of fronts at payable costs. About half are for the screen's front, which the promise of complete fronts needs.
+- **Reads.** The nodes had only 7 of their 40 cores idle from 10 to 40 s, and sent 200 MB a second, nearly all of it whole fronts.
+
+**The fronts.** Each seed's reference has the other seed, the best wirings known and 300 further re-checks for each run. Twelve of the 20 met the aims, **so these times do not count.** 0.8.0 had 36 of 50.
+Team 10's overpay fell from over 30% to 6 and 20%, and team 01 is back above 99%. No front that missed said `settled`, and six of the twelve good ones did.
+
+Triples are percentages: matched / matched near the fastest / worst overpay there.
+| Campaign | Seed | Screen | Fresh fine | Confirmed | Against itself | Misses that stay | Aims | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-dense-ethernet | 504 | 99.8 / 100.0 / 0.0 | 98.9 / 100.0 / 0.0 | 99.4 / 100.0 / 0.0 | 98.3 / 100.0 / 0.0 | 5 of 10 | met | moving 0.0 to 3.1 |
+| 01-dense-ethernet | 505 | 99.6 / 100.0 / 0.0 | 98.7 / 100.0 / 0.0 | 99.2 / 100.0 / 0.0 | 98.3 / 100.0 / 0.0 | 6 of 10 | met | moving 0.4 to 9.6 |
+| 02-llama-spray | 504 | 100.0 / 99.9 / 1.1 | 99.9 / 100.0 / 0.3 | 99.9 / 100.0 / 0.3 | 100.0 / 100.0 / 0.0 | 1 of 1 | met | settled 0.0 to 0.7 |
+| 02-llama-spray | 505 | 99.6 / 99.6 / 2.2 | 99.5 / 100.0 / 0.6 | 99.5 / 100.0 / 0.6 | 100.0 / 100.0 / 0.0 | 5 of 5 | met | moving 0.0 to 1.6 |
+| 03-multiplane-experts | 504 | 99.4 / 99.7 / 1.5 | 97.6 / 99.7 / 1.3 | 98.8 / 99.8 / 1.0 | 99.0 / 99.7 / 1.5 | 6 of 12 | MISSED | moving 0.0 to 4.6 |
+| 03-multiplane-experts | 505 | 100.0 / 100.0 / 0.0 | 97.3 / 99.5 / 2.8 | 97.9 / 99.8 / 2.4 | 98.9 / 99.7 / 1.2 | 9 of 13 | MISSED | moving 0.0 to 3.0 |
+| 04-big-domains | 504 | 100.0 / 100.0 / 0.0 | 99.7 / 99.5 / 1.8 | 99.8 / 99.8 / 1.2 | 100.0 / 100.0 / 0.0 | 2 of 3 | met | moving 0.0 to 4.5 |
+| 04-big-domains | 505 | 100.0 / 100.0 / 0.0 | 91.7 / 96.4 / 4.0 | 93.8 / 100.0 / 2.4 | 100.0 / 100.0 / 0.0 | 9 of 20 | MISSED | moving 0.0 to 3.2 |
+| 05-tenants | 504 | 100.0 / 100.0 / 0.1 | 99.6 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 2 of 4 | met | moving 0.0 to 1.6 |
+| 05-tenants | 505 | 100.0 / 100.0 / 0.0 | 99.7 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 1 of 3 | met | settled 0.0 to 0.5 |
+| 06-always-on | 504 | 99.7 / 100.0 / 1.9 | 96.9 / 99.7 / 1.6 | 98.9 / 99.7 / 1.3 | 98.9 / 100.0 / 0.2 | 5 of 12 | MISSED | moving 0.0 to 1.7 |
+| 06-always-on | 505 | 99.9 / 100.0 / 0.7 | 97.5 / 100.0 / 0.0 | 99.5 / 100.0 / 0.0 | 99.4 / 100.0 / 0.0 | 2 of 10 | met | moving 0.0 to 1.8 |
+| 07-thrifty-forwarding | 504 | 99.9 / 100.0 / 0.9 | 99.8 / 99.8 / 3.7 | 99.8 / 100.0 / 0.9 | 100.0 / 100.0 / 0.4 | 2 of 3 | met | settled 0.0 to 1.2 |
+| 07-thrifty-forwarding | 505 | 99.7 / 99.9 / 1.2 | 99.1 / 99.4 / 1.5 | 99.4 / 99.4 / 1.5 | 99.9 / 100.0 / 0.0 | 7 of 11 | met | settled 0.0 to 0.9 |
+| 08-capped | 504 | 100.0 / 100.0 / 0.0 | 99.2 / 100.0 / 0.1 | 99.5 / 100.0 / 0.1 | 99.7 / 100.0 / 0.4 | 4 of 7 | met | settled 0.0 to 0.8 |
+| 08-capped | 505 | 100.0 / 100.0 / 0.0 | 99.4 / 100.0 / 0.3 | 99.9 / 100.0 / 0.3 | 99.7 / 100.0 / 0.5 | 1 of 5 | met | settled 0.0 to 0.6 |
+| 09-everything-on-offer | 504 | 99.2 / 100.0 / 0.3 | 97.3 / 99.4 / 1.4 | 97.6 / 99.7 / 1.2 | 98.8 / 100.0 / 0.0 | 10 of 12 | MISSED | moving 0.0 to 14.8 |
+| 09-everything-on-offer | 505 | 96.9 / 97.8 / 2.4 | 93.4 / 92.2 / 3.0 | 93.6 / 93.8 / 3.0 | 99.3 / 100.0 / 0.5 | 18 of 20 | MISSED | moving 0.0 to 14.6 |
+| 10-small-switches | 504 | 96.7 / 98.0 / 2.5 | 94.7 / 94.4 / 9.9 | 95.1 / 97.2 / 5.6 | 98.0 / 99.5 / 1.4 | 15 of 20 | MISSED | moving 0.0 to 13.3 |
+| 10-small-switches | 505 | 97.4 / 96.0 / 9.4 | 93.2 / 83.9 / 19.6 | 96.2 / 88.7 / 19.6 | 97.2 / 100.0 / 0.4 | 12 of 20 | MISSED | moving 0.0 to 19.0 |
+| 16k | 504 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 99.3 / 100.0 / 0.7 | 0 of 0 | met | moving 0.0 to 21.3 |
+| hashed-planes | 504 | 98.2 / 99.1 / 1.5 | 97.6 / 98.2 / 1.6 | 97.6 / 98.2 / 1.4 | 94.9 / 100.0 / 0.4 | 15 of 15 | MISSED | moving 0.1 to 16.9 |
+| wide-groups | 504 | 89.9 / 88.3 / 7.7 | 88.6 / 89.5 / 10.8 | 89.6 / 89.5 / 10.8 | 99.2 / 100.0 / 0.0 | 19 of 20 | MISSED | moving 0.0 to 25.1 |
+
+**Team 04's 93.8% is new:** its five seeds under 0.8.0 had 99.7% or more, and the verdict's range did not hold it. Seed 505's front lacks 68 of seed 504's 688 members, mostly near $53M at a resilience of 0.6 to 0.7. Its own screen front matches 33 of those, so for half of them it had a match and did not keep it through the re-checks.
+We suspect that [the screen underrates resilience there](bugs/underrated-resilience-hides-a-pick.md), and that the 12,500 re-checks of part 7 would have hidden that. We have not shown it, nor whether [the narrower rule for gaps](race-peers.md) is to blame. If it is, that saving must go or be mended.
