@@ -168,6 +168,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A server forgot a worker that had two links to it](bugs/a-server-forgot-a-worker-with-two-links.md)
 - [A server that started before its database exited with 2](bugs/a-server-gave-up-on-a-late-database.md)
 - [A server that vanished in a commit stopped all writes](bugs/a-vanished-server-held-the-head-s-lock.md)
+- [A fork spun for ever as it freed its parent's garbage](bugs/fork-spins-on-its-parent-s-garbage.md)
 - [A full database would have taken every server out of the chart's Service](bugs/full-database-unreadies-every-server.md)
 - [A cluster that was restored into a full store shut its own nodes out](bugs/full-restored-store-shuts-nodes-out.md)
 - [A worker with `--idle-exit-s` stayed for as long as its cluster had no quorum](bugs/idle-worker-stays-without-a-quorum.md)

@@ -50,7 +50,7 @@ None was reproduced. By reading, none loses a result or gives a wrong answer.
 One more model tried those changes for half an hour. It found that [a `*` ranked hexadecimal hosts wrongly](bugs/hexadecimal-hosts-are-ranked-wrongly.md), and that [equal tenants' finals are slow](bugs/equal-tenants-take-the-slowest-s-step.md).
 On the real programs, 5,018 reads of fronts were exact under 22 kills and pauses, 54 submissions were neither lost nor doubled, and about 380 fine scores matched fresh ones to the bit. In one process, about 1,600 exact prices equalled their orders, and about 11,000 bounds were sound.
 
-It did not try orders with no verdict, quotes with modules, PostgreSQL, full stores or scores in pieces, and could not see whether a view skipped ahead. No tester has tried the fixes of [lookups](bugs/lookup-misses-as-a-breeder-leaves.md) and [copied folders](bugs/copied-folder-is-lost-with-the-power.md). These are its leads:
+It did not try orders with no verdict, quotes with modules, PostgreSQL, full stores or scores in pieces, and could not see whether a view skipped ahead. No tester has tried the fixes of [lookups](bugs/lookup-misses-as-a-breeder-leaves.md), [forks](bugs/fork-spins-on-its-parent-s-garbage.md) and [copied folders](bugs/copied-folder-is-lost-with-the-power.md). These are its leads:
 
 - Hexadecimal names of hosts that are not padded to one length still sort as decimal ones.
 - Some tenants' `slowdown` is under 0.8.

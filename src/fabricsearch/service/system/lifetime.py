@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import gc
 import multiprocessing
 import os
 import signal
@@ -15,6 +16,9 @@ Job = TypeVar("Job")
 Answer = TypeVar("Answer")
 
 _PR_SET_PDEATHSIG = 1
+
+# A fork lacks the threads that its parent's garbage may wait for as it is freed, as gRPC's does.
+os.register_at_fork(after_in_child=gc.freeze)
 
 
 def module_command(module: str, *arguments: object) -> list[str]:
