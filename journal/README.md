@@ -37,6 +37,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A future's short search can miss a wiring that is good only there](bugs/future-s-search-is-short.md)
 - [Luck in fine scores pushes good wirings off the front](bugs/luck-pushes-wirings-off-the-front.md)
 - [The estimate of memory is too high for software that is leaner than stock Megatron-Core](bugs/memory-is-overstated-for-leaner-software.md)
+- [The plot's labels once overlapped in a test](bugs/plot-s-labels-once-overlapped.md)
 - [The race makes about twice the re-checks that the waves did](bugs/race-doubles-the-re-checks.md)
 - [The screen misjudges what neighbours cost a tenant on a thin fabric](bugs/screen-misjudges-tenants.md)
 - [The screen waits too long for the stage with the unluckiest hashes](bugs/screen-overrates-unlucky-hashes.md)
